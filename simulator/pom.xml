@@ -1,0 +1,35 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.lhstore</groupId>
+    <artifactId>lhstore-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>lhstore-simulator</artifactId>
+  <description>A whole cluster in one thread, on a seeded clock, network and disks.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.lhstore</groupId>
+      <artifactId>lhstore-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lhstore</groupId>
+      <artifactId>lhstore-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lhstore</groupId>
+      <artifactId>lhstore-bench</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lhstore</groupId>
+      <artifactId>lhstore-core</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
