@@ -1,0 +1,80 @@
+# Sourced by the scripts beside it, after they set $root: finds Java 25 and keeps a checkout's build current.
+
+fail() {
+  echo "lhstore: $*" >&2
+  exit 2
+}
+
+# Reads the JDK's release file, which is much faster than starting a JVM to ask it.
+is_java_25() {
+  local line
+  [[ -x $1/bin/java && -r $1/release ]] || return 1
+  [[ ! -f $root/pom.xml || -x $1/bin/javac ]] || return 1
+  while read -r line; do
+    [[ $line =~ ^JAVA_VERSION=\"25[.\"+-] ]] && return 0
+  done <"$1/release"
+  return 1
+}
+
+find_java() {
+  local home on_path
+  on_path=$(command -v java) && on_path=$(readlink -f "$on_path")
+  for home in "${JAVA_HOME:-}" "${on_path%/bin/java}" /usr/lib/jvm/* /usr/lib64/jvm/* /usr/java/* /opt/java/* /opt/*jdk* \
+    "${HOME:-}"/.sdkman/candidates/java/* "${HOME:-}"/.jdks/* "${CONDA_PREFIX:-}"/lib/jvm; do
+    if is_java_25 "$home"; then
+      export JAVA_HOME=$home
+      return 0
+    fi
+  done
+  return 1
+}
+
+require_java() {
+  find_java || fail "no JDK 25 found: install one (apt install openjdk-25-jdk-headless, or from https://adoptium.net) or set JAVA_HOME"
+}
+
+maven() {
+  command -v mvn >/dev/null || fail "building needs Maven 3.8 or later: install it (apt install maven)"
+  (cd "$root" && mvn --batch-mode --no-transfer-progress "$@" </dev/null 9>&-)
+}
+
+# One Maven run at a time in a checkout. The lock lasts until the calling shell ends.
+lock_build() {
+  mkdir -p "$root/build"
+  exec 9>"$root/build/lock"
+  flock 9
+}
+
+# A folder's time changes when a file in it is deleted or renamed, so those count too.
+changed_since_build() {
+  [[ ! -e $root/build/current/stamp || -n $(find "$@" -newer "$root/build/current/stamp" -print -quit 2>/dev/null) ]]
+}
+
+is_stale() {
+  changed_since_build "$root"/pom.xml "$root"/{protocol,client,raft,core,storage,server,bench,cli}/{pom.xml,src/main}
+}
+
+# Each build gets a folder of its own that never changes, so a rebuild can't replace jars under a running node.
+build_if_stale() (
+  is_stale || exit 0
+  lock_build
+  is_stale || exit 0
+  echo "lhstore: building (the first build also downloads libraries)" >&2
+  next=$(mktemp -d "$root/build/jars.XXXXXX")
+  chmod 755 "$next"
+  touch "$next/stamp"
+  # protoc leaves the classes of deleted messages behind.
+  if changed_since_build "$root/protocol/src/main/proto"; then rm -rf "$root/protocol/target"; fi
+  if ! maven --quiet -Dquick -Dmaven.test.skip --threads 2 --projects cli --also-make package >"$root/build/log" 2>&1; then
+    rm -rf "$next"
+    head -n 30 "$root/build/log" >&2
+    fail "the build failed: see $root/build/log"
+  fi
+  for jar in "$root"/cli/target/lib/*.jar; do
+    [[ ${jar##*/} == lhstore-* ]] || ln "$jar" "$next/"
+  done
+  cp "$root"/cli/target/lib/lhstore-*.jar "$root/cli/target/lhstore.jar" "$next/"
+  ln -sfn "${next##*/}" "$root/build/next"
+  mv -T "$root/build/next" "$root/build/current"
+  find "$root/build" -maxdepth 1 -name 'jars.*' -mtime +7 -exec rm -rf {} +
+)

@@ -1,0 +1,115 @@
+package io.lhstore.cli;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.lang.ArchRule;
+import java.util.Arrays;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The import rules. They live here because this module sees every module of the shipped program. */
+class ArchitectureTest {
+    private static final JavaClasses PROGRAM = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("io.lhstore");
+
+    private static final String[] SIMULATED = {"io.lhstore.raft..", "io.lhstore.core..", "io.lhstore.client.engine.."};
+
+    /** Members that read a clock, start or park a thread, touch a socket or file, or draw unseeded randomness. */
+    private static final Pattern OUTSIDE_WORLD = Pattern.compile(String.join(
+            "|",
+            "java\\.lang\\.System\\.(currentTimeMillis|nanoTime|identityHashCode|getenv)\\(.*",
+            "java\\.time\\.(\\w+\\.now\\(|Clock\\.|InstantSource\\.).*",
+            "java\\.lang\\.(Thread|ProcessBuilder)[.$].*",
+            "java\\.util\\.concurrent\\.(\\w*Executor\\w*|ForkJoin\\w+|ThreadLocalRandom|locks\\.\\w+)\\..*",
+            "java\\.util\\.concurrent\\.CompletableFuture\\.(\\w+Async|orTimeout|delayedExecutor)\\(.*",
+            "java\\.util\\.(Timer\\.|UUID\\.randomUUID|(Splittable)?Random\\.<init>\\(\\)).*",
+            ".*\\.parallelStream\\(\\)",
+            "java\\.lang\\.Math\\.random\\(\\)",
+            "java\\.security\\.SecureRandom\\..*",
+            "java\\.(net|nio\\.channels|nio\\.file)\\..*",
+            "java\\.io\\.(File\\w*|RandomAccessFile)\\..*",
+            "(io\\.netty|org\\.rocksdb)\\..*"));
+
+    @ParameterizedTest(name = "{0} uses only {1}")
+    @CsvSource({
+        "protocol, protocol",
+        "client,   client protocol",
+        "raft,     raft protocol",
+        "core,     core raft protocol",
+        "storage,  storage core raft protocol",
+        "server,   server storage core raft client protocol",
+        "bench,    bench server client protocol",
+        "cli,      cli bench server core client protocol"
+    })
+    void modulesUseOnlyTheModulesBelowThem(String module, String allowed) {
+        noClasses()
+                .that()
+                .resideInAnyPackage(packages(module))
+                .should()
+                .dependOnClassesThat(resideInAnyPackage("io.lhstore..")
+                        .and(DescribedPredicate.not(resideInAnyPackage(packages(allowed)))))
+                .allowEmptyShould(true)
+                .check(PROGRAM);
+    }
+
+    @ParameterizedTest(name = "{0} is used only by {1}")
+    @CsvSource({"org.rocksdb.., storage", "io.netty.., client server bench", "picocli.., cli bench server"})
+    void librariesStayInTheirModules(String library, String users) {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages(packages(users))
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage(library)
+                .allowEmptyShould(true)
+                .check(PROGRAM);
+    }
+
+    @Test
+    void simulatedCodeUsesNoClockThreadSocketOrFile() {
+        staysInside(resideInAnyPackage(SIMULATED)).allowEmptyShould(true).check(PROGRAM);
+    }
+
+    @Test
+    void theRuleCatchesEachWayOut() {
+        JavaClasses offender = new ClassFileImporter().importClasses(Offender.class);
+        assertThat(staysInside(DescribedPredicate.alwaysTrue())
+                        .evaluate(offender)
+                        .getFailureReport()
+                        .getDetails())
+                .hasSize(4);
+    }
+
+    private static ArchRule staysInside(DescribedPredicate<? super JavaClass> classes) {
+        return noClasses()
+                .that(classes)
+                .should()
+                .accessTargetWhere(DescribedPredicate.describe(
+                        "the target is a clock, thread, socket, file or unseeded random source",
+                        access -> OUTSIDE_WORLD
+                                .matcher(access.getTarget().getFullName())
+                                .matches()));
+    }
+
+    private static String[] packages(String modules) {
+        return Arrays.stream(modules.split(" "))
+                .map(module -> "io.lhstore." + module + "..")
+                .toArray(String[]::new);
+    }
+
+    static final class Offender {
+        Object[] reachOut() {
+            return new Object[] {System.nanoTime(), Thread.ofVirtual(), new java.net.Socket(), new java.io.File("x")};
+        }
+    }
+}
