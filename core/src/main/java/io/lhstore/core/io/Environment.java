@@ -1,0 +1,6 @@
+package io.lhstore.core.io;
+
+import java.util.random.RandomGenerator;
+
+/** A node's world. The generator must differ from one boot to the next: boot ids come from it. */
+public record Environment(Network network, Workers workers, Log log, Rows rows, RandomGenerator random) {}

@@ -1,0 +1,24 @@
+package io.lhstore.core.io;
+
+import io.lhstore.protocol.wire.LogBatch;
+import java.util.function.Consumer;
+
+/** The log that all groups of a node share. It is read only when the node starts. One thread uses it at a time. */
+public interface Log {
+    /**
+     * Called once, first. Gives the batches after {@code sequence} in order, durable, and cuts off a torn last one.
+     *
+     * @throws DamagedException if a batch before the last is unreadable, or any after {@code sequence} was dropped,
+     *     or the log ends before {@code sequence}
+     */
+    void replay(long sequence, Consumer<LogBatch> reader);
+
+    /** Returns once the batch is durable. Its sequence is one more than the last, or 1. */
+    void append(LogBatch batch);
+
+    /** The batches up to this one will not be replayed again. */
+    void dropThrough(long sequence);
+
+    /** The space that is left on the disk. Any thread may ask. */
+    long freeBytes();
+}

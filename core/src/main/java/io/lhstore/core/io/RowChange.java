@@ -1,0 +1,24 @@
+package io.lhstore.core.io;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Range;
+import org.jspecify.annotations.Nullable;
+
+/** One change to the {@link Rows}. After a restart, changes since the checkpoint are made again, in the same order. */
+public sealed interface RowChange {
+    /** A committed write; a null value is a deletion. */
+    record Version(
+            ByteString key,
+            long start,
+            long commit,
+            @Nullable ByteString value) implements RowChange {}
+
+    /** The transaction that started then was rolled back on this key. */
+    record RollbackMarker(ByteString key, long start) implements RowChange {}
+
+    /** Removes every version and marker in the range. It may be filled again, with older versions too. */
+    record Clear(Range range) implements RowChange {}
+
+    /** Replaces the stored checkpoint. */
+    record SaveCheckpoint(ByteString checkpoint) implements RowChange {}
+}

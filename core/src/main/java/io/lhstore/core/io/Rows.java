@@ -1,0 +1,79 @@
+package io.lhstore.core.io;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.protocol.Range;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The committed versions and rollback markers of all of a node's replicas, by encoded key. Locks never come here.
+ * Writes are not durable until a flush, and a crash keeps some prefix of them. Thread-safe, with one writer. Any call
+ * may throw {@link DamagedException}.
+ */
+public interface Rows {
+    /** From {@link #outcome}: neither a version nor a marker. */
+    long NO_OUTCOME = 0;
+
+    /** From {@link #outcome}. */
+    long ROLLED_BACK = -1;
+
+    /** Live versions in key order, and the key to go on from, or null if there is no more. */
+    record Page(List<Version> versions, @Nullable ByteString resume) {}
+
+    /** The contents of a range as they were when it was opened. One thread uses it at a time. */
+    interface Export extends AutoCloseable {
+        /** About this many bytes of versions and markers, as changes that rebuild them. Empty only at the end. */
+        List<RowChange> next(int bytes);
+
+        @Override
+        void close();
+    }
+
+    /** Visible to reads on return. The log is durable through {@code sequence}, which never falls within one run. */
+    void write(long sequence, List<RowChange> changes);
+
+    /** Returns once all earlier writes are durable. */
+    void flush();
+
+    /** At start: the last checkpoint that survived, or empty. */
+    ByteString checkpoint();
+
+    /** At start: the highest sequence of any write that survived, or 0. */
+    long sequence();
+
+    /** The newest version with a commit timestamp below {@code before}, deletions included. */
+    @Nullable
+    Version read(ByteString key, long before);
+
+    /** The commit timestamp of the version with this start, or {@link #ROLLED_BACK}, or {@link #NO_OUTCOME}. */
+    long outcome(ByteString key, long start);
+
+    /**
+     * Whether a transaction that started then must not lock the key: the key has a version committed after the start,
+     * or that transaction's marker.
+     */
+    default boolean conflicts(ByteString key, long start) {
+        Version newest = read(key, Long.MAX_VALUE);
+        return (newest != null && newest.commit() > start) || outcome(key, start) != NO_OUTCOME;
+    }
+
+    /**
+     * What {@link #read} gives, less deletions, for the keys from {@code from} on that start with {@code prefix} and
+     * whose position is at most {@code lastPosition}. A page ends after {@code limit} versions, about {@code bytes},
+     * or a bounded amount of work, so it may be empty and still have more after it.
+     */
+    Page scan(ByteString from, ByteString prefix, long lastPosition, long before, int limit, int bytes);
+
+    Export export(Range range);
+
+    /**
+     * Nothing below the safe point will be read or asked for again: markers that started below it may go, and so may
+     * a version once a later one is below it, and a deletion below it. Does a bounded amount of that work. Called
+     * several times a second, one call at a time.
+     */
+    void collect(long safePoint);
+
+    /** Estimates the bytes of keys and values that each range holds, before compression. Called every second. */
+    long[] sizes(List<Range> ranges);
+}

@@ -1,0 +1,44 @@
+package io.lhstore.core.settings;
+
+/** What a node counts. Operators see these as metrics, and the simulator uses them to prove that rare paths ran. */
+public enum Counter {
+    READS,
+    SCANS,
+    PREWRITES,
+    /** Primary commits: one for each transaction. */
+    COMMITS,
+    CONFLICTS,
+    DISK_CONFLICT_CHECKS,
+    DISK_OUTCOME_CHECKS,
+    LOCK_WAITS,
+    LOCKS_EXPIRED,
+    LOCKS_ROLLED_FORWARD,
+    LOCKS_ROLLED_BACK,
+    TURNS,
+    TURNS_EXPIRED,
+    TOO_OLD,
+    /** Requests answered after exactly one forward, counted by the node that the client asked. */
+    FORWARDS_ONE,
+    FORWARDS_TWO,
+    FORWARDS_REFUSED_THIRD,
+    TIMESTAMPS,
+    TIMESTAMP_REQUESTS,
+    OVERLOAD_REFUSALS,
+    DISK_FULL_REFUSALS,
+    DISK_STALLS,
+    ELECTIONS_WON,
+    LEADER_TRANSFERS,
+    CONFIGURATION_CHANGES,
+    SPLITS,
+    SPLITS_INTO_BLANK_CHILD,
+    SPLITS_OVER_TOMBSTONE,
+    SNAPSHOTS_SENT,
+    SNAPSHOTS_INSTALLED,
+    SNAPSHOTS_REFUSED,
+    SNAPSHOT_BYTES,
+    REPLICAS_DISCARDED,
+    LOG_SYNCS,
+    LOG_BYTES,
+    CHECKPOINTS,
+    FRAMES_SENT
+}

@@ -1,0 +1,52 @@
+package io.lhstore.core.settings;
+
+/** A node's settings, with their defaults. Switches are 0 or 1. */
+public enum Setting {
+    /** How often the node is ticked. */
+    TICK_MILLIS(10),
+    HEARTBEAT_MILLIS(100),
+    /** A follower campaigns after one to one and a half times this much silence. */
+    ELECTION_MILLIS(700),
+    /** A node whose log has not synced for this long stops leading. */
+    DISK_STALL_MILLIS(2000),
+    REPORT_MILLIS(200),
+    /** A lock whose owner has been silent this long may be rolled back. */
+    LOCK_EXPIRY_MILLIS(1500),
+    /** The primary is asked about a lock that has been in somebody's way at this age. */
+    LOCK_PATIENCE_MILLIS(100),
+    /** A turn whose holder has not locked the key by then passes on. */
+    TURN_MILLIS(100),
+    /** A request that has waited this long is sent back for a retry. */
+    WAIT_MILLIS(1000),
+    /** How far ahead of use the oracle commits its ceiling. */
+    CEILING_MILLIS(3000),
+    /** Open snapshots hold the safe point back at most this long. */
+    SNAPSHOT_LIMIT_MILLIS(6 * 3600_000),
+    /** The log that is written between two checkpoints, and so roughly what a restart replays. */
+    CHECKPOINT_BYTES(512L << 20),
+    /** Applied entries kept in memory for replicas that lag. Beyond this, they need snapshots. */
+    TAIL_BYTES(256L << 20),
+    /** The size of a log entry, an append, a part of a snapshot or a page, unless one value is larger. */
+    BATCH_BYTES(1 << 20),
+    SNAPSHOT_BYTES_PER_SECOND(64L << 20),
+    /** Snapshots that a node sends at once. It receives twice as many. */
+    SNAPSHOTS_AT_ONCE(4),
+    /** Beyond this many requests in progress, reads and prewrites are refused. */
+    REQUEST_LIMIT(50_000),
+    /** Beyond this many bytes on their way to the disk, prewrites are refused. */
+    BACKLOG_BYTES(128L << 20),
+    /** With less free space, prewrites and snapshots are refused, so that commits and clean-up can go on. */
+    DISK_RESERVE_BYTES(1L << 30),
+    /** The size of the table of recent writes that answers conflict checks. A power of two. */
+    RECENT_WRITE_SLOTS(1 << 18),
+    /** Forward as the LH* paper does, from the addressed bucket's level, and not straight to the known owner. */
+    PAPER_FORWARDING(0),
+    /** Treat the disk as current at every start, as plain Raft does. An old copy of it can then lose data. */
+    TRUST_DISK(0);
+
+    final long defaultValue;
+
+    Setting(long defaultValue) {
+        this.defaultValue = defaultValue;
+    }
+}

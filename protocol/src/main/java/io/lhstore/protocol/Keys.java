@@ -1,0 +1,78 @@
+package io.lhstore.protocol;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+
+/**
+ * Keys as they are sent, logged and ordered: the position (8 bytes), the row's length (2 bytes), the row and the
+ * column. Numbers are big-endian, so byte order keeps a bucket together, and a row's columns in order.
+ */
+public final class Keys {
+    public static final int POSITION_BYTES = 8;
+    public static final int HEADER_BYTES = POSITION_BYTES + 2;
+    public static final Comparator<ByteString> ORDER = ByteString.unsignedLexicographicalComparator();
+
+    private static final Hasher64 XXH3 = Hashing.xxh3_64();
+
+    private Keys() {}
+
+    public static long hashOfRow(byte[] row) {
+        return XXH3.hashBytesToLong(row);
+    }
+
+    /** The row must be within {@link Limits#ROW_BYTES}. */
+    public static ByteString encode(byte[] row, byte[] column) {
+        return UnsafeByteOperations.unsafeWrap(ByteBuffer.allocate(HEADER_BYTES + row.length + column.length)
+                .putLong(Long.reverse(hashOfRow(row)))
+                .putShort((short) row.length)
+                .put(row)
+                .put(column)
+                .array());
+    }
+
+    /** Sorts before every key at this position, and after all at earlier ones. */
+    public static ByteString startOf(long position) {
+        return UnsafeByteOperations.unsafeWrap(
+                ByteBuffer.allocate(POSITION_BYTES).putLong(position).array());
+    }
+
+    public static long position(ByteString key) {
+        long position = 0;
+        for (int i = 0; i < POSITION_BYTES; i++) {
+            position = position << 8 | (key.byteAt(i) & 0xff);
+        }
+        return position;
+    }
+
+    public static long hash(ByteString key) {
+        return Long.reverse(position(key));
+    }
+
+    public static byte[] row(ByteString key) {
+        return key.substring(HEADER_BYTES, HEADER_BYTES + rowLength(key)).toByteArray();
+    }
+
+    public static byte[] column(ByteString key) {
+        return key.substring(HEADER_BYTES + rowLength(key)).toByteArray();
+    }
+
+    /** Whether {@link #encode} gives these bytes for some row and column within the limits. */
+    public static boolean isValid(ByteString key) {
+        if (key.size() < HEADER_BYTES) {
+            return false;
+        }
+        int column = key.size() - HEADER_BYTES - rowLength(key);
+        return rowLength(key) <= Limits.ROW_BYTES
+                && column >= 0
+                && column <= Limits.COLUMN_BYTES
+                && hashOfRow(row(key)) == hash(key);
+    }
+
+    private static int rowLength(ByteString key) {
+        return (key.byteAt(POSITION_BYTES) & 0xff) << 8 | (key.byteAt(POSITION_BYTES + 1) & 0xff);
+    }
+}

@@ -1,0 +1,26 @@
+package io.lhstore.protocol;
+
+/** Sizes and periods that both ends of a connection rely on. */
+public final class Limits {
+    public static final int ROW_BYTES = 8 << 10;
+    public static final int COLUMN_BYTES = 8 << 10;
+    public static final int VALUE_BYTES = 8 << 20;
+    public static final int TRANSACTION_KEYS = 100_000;
+    public static final long TRANSACTION_BYTES = 64L << 20;
+
+    /** A longer frame is malformed. */
+    public static final int FRAME_BYTES = 32 << 20;
+
+    /** A sender starts another frame once one has this much. */
+    public static final int FRAME_TARGET_BYTES = 1 << 20;
+
+    /** The most timestamps in one request. */
+    public static final int TIMESTAMP_BATCH = 1 << 16;
+
+    public static final int LOCK_RENEWAL_MILLIS = 300;
+
+    /** How long the oracle remembers an open snapshot. Clients repeat theirs several times in this period. */
+    public static final int SNAPSHOT_HOLD_MILLIS = 10_000;
+
+    private Limits() {}
+}
