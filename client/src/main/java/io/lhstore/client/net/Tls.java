@@ -1,0 +1,75 @@
+package io.lhstore.client.net;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import javax.net.ssl.SSLException;
+
+/**
+ * One identity for mutual TLS, and the cluster's authority. Host names are not checked: the authority signs for this
+ * cluster alone, and only its node certificates may be used by a server.
+ */
+public final class Tls {
+    public static final String AUTHORITY_FILE = "ca.crt";
+    public static final String CERTIFICATE_FILE = "tls.crt";
+    public static final String KEY_FILE = "tls.key";
+
+    private final SslContext connecting;
+    private final SslContext accepting;
+
+    private Tls(SslContext connecting, SslContext accepting) {
+        this.connecting = connecting;
+        this.accepting = accepting;
+    }
+
+    /**
+     * Reads the PEM files {@value #AUTHORITY_FILE}, {@value #CERTIFICATE_FILE} and {@value #KEY_FILE}.
+     *
+     * @throws IllegalArgumentException if one is missing or unusable
+     */
+    public static Tls load(Path folder) {
+        File authority = existing(folder, AUTHORITY_FILE);
+        File certificate = existing(folder, CERTIFICATE_FILE);
+        File key = existing(folder, KEY_FILE);
+        try {
+            return new Tls(
+                    build(SslContextBuilder.forClient().keyManager(certificate, key), authority),
+                    build(SslContextBuilder.forServer(certificate, key).clientAuth(ClientAuth.REQUIRE), authority));
+        } catch (SSLException e) {
+            throw new IllegalArgumentException("the TLS files in " + folder + " are unusable: " + e.getMessage(), e);
+        }
+    }
+
+    public SslHandler connecting(ByteBufAllocator allocator) {
+        return connecting.newHandler(allocator);
+    }
+
+    public SslHandler accepting(ByteBufAllocator allocator) {
+        return accepting.newHandler(allocator);
+    }
+
+    private static SslContext build(SslContextBuilder builder, File authority) throws SSLException {
+        return builder.sslProvider(SslProvider.JDK)
+                .protocols("TLSv1.3")
+                .ciphers(List.of("TLS_AES_128_GCM_SHA256"))
+                .trustManager(authority)
+                .endpointIdentificationAlgorithm(null)
+                .build();
+    }
+
+    private static File existing(Path folder, String name) {
+        Path file = folder.resolve(name);
+        if (!Files.isReadable(file)) {
+            throw new IllegalArgumentException(
+                    "cannot read " + file + ": name the node, admin or client folder that `lhstore certs` made");
+        }
+        return file.toFile();
+    }
+}
