@@ -1,0 +1,27 @@
+package io.lhstore.raft;
+
+import io.lhstore.protocol.wire.LogEntry;
+import io.lhstore.protocol.wire.RaftMessage;
+import java.util.List;
+
+/** What one replica needs from its node. No method calls back into the replica before it returns. */
+public interface Host {
+    /** Milliseconds that only grow. They decide when things are tried, never what is true. */
+    long now();
+
+    void send(int node, RaftMessage message);
+
+    void logVote(long term, int vote);
+
+    /** Replaces the durable log from {@code first} on. */
+    void logEntries(long first, List<LogEntry> entries);
+
+    /** Runs the action once all that was logged so far is durable. Actions run in the order given. */
+    void afterSync(Runnable action);
+
+    /** The leader can't bring this replica up to date from its log. Repeated until that changes. */
+    void snapshotNeeded(int node);
+
+    /** False while the node should leave leading to others, as when its disk hangs. */
+    boolean fitToLead();
+}

@@ -1,0 +1,375 @@
+package io.lhstore.raft;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.wire.Configuration;
+import io.lhstore.protocol.wire.LogEntry;
+import io.lhstore.protocol.wire.Marker;
+import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.protocol.wire.RaftMessage.Kind;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A replica's role for one term that it won. Nothing leaves until {@link Raft#flush}. */
+public final class Leader {
+    /** Appends of full size that may be unacknowledged by one replica. */
+    private static final int WINDOW = 8;
+
+    private final Raft raft;
+    private final RaftLog log;
+    private final Host host;
+    private final long firstIndex;
+    private final Progress self;
+    private final List<Progress> followers = new ArrayList<>();
+    private List<Progress> voters = List.of();
+    private long logged;
+
+    private long startedRound;
+    private boolean roundWanted;
+    private long confirmedRound;
+    private long roundAtLastNudge;
+
+    private @Nullable Progress successor;
+    private long handOverDeadline;
+
+    Leader(Raft raft, RaftLog log, Host host) {
+        this.raft = raft;
+        this.log = log;
+        this.host = host;
+        logged = log.last();
+        self = new Progress(raft.self(), logged, logged, host.now());
+        trackMembers();
+        firstIndex = append(LogEntry.newBuilder());
+        markIfUnproven(self, raft.boot(), raft.isProven());
+    }
+
+    /** Whether the state machine holds everything that earlier leaders committed. */
+    public boolean isCurrent() {
+        return raft.applied() >= firstIndex;
+    }
+
+    /** Returns the entry's index. */
+    public long propose(ByteString command) {
+        return append(LogEntry.newBuilder().setCommand(command));
+    }
+
+    public boolean mayReconfigure() {
+        return isCurrent() && log.configurationIndex() <= raft.applied() && successor == null;
+    }
+
+    /** The new configuration adds or removes at most one voter. */
+    public void reconfigure(Configuration configuration) {
+        if (!mayReconfigure()) {
+            throw new IllegalStateException("one configuration change at a time");
+        }
+        append(LogEntry.newBuilder().setConfiguration(configuration));
+        trackMembers();
+    }
+
+    /** The id of a confirmation round that has not begun yet. Ids are unique within the term. */
+    public long nextRound() {
+        roundWanted = true;
+        return startedRound + 1;
+    }
+
+    /** A quorum was still in this term after this round began. */
+    public long confirmedRound() {
+        return confirmedRound;
+    }
+
+    /** Asks every voter about a round that was already open at the last call. */
+    public void nudgeRound() {
+        if (confirmedRound < roundAtLastNudge) {
+            askToConfirm(voters.size());
+        }
+        roundAtLastNudge = startedRound;
+    }
+
+    /** Whether the replica answers, is proven and is being sent the newest entries. */
+    public boolean isHealthy(int node) {
+        Progress progress = progress(node);
+        if (progress == null) {
+            return false;
+        }
+        return progress == self
+                ? raft.isProven()
+                : progress.proven && !progress.probing && !isSilent(progress) && progress.sent >= raft.commit();
+    }
+
+    /** Keeps the entries that this replica will need after a snapshot of the applied state. */
+    public void snapshotStarted(int node) {
+        Progress progress = progress(node);
+        if (progress != null) {
+            progress.needsAfter = raft.applied();
+        }
+    }
+
+    /** Makes that voter campaign as soon as it has the whole log. The caller proposes nothing meanwhile. */
+    public void handOver(int node) {
+        successor = progress(node);
+        handOverDeadline = host.now() + raft.tuning().electionMillis() / 2;
+        finishHandOver();
+    }
+
+    public boolean isHandingOver() {
+        return successor != null;
+    }
+
+    /** Also tells followers the commit index, which otherwise waits for the next entry. */
+    public void heartbeat() {
+        flush();
+        for (Progress follower : followers) {
+            follower.probing |= isSilent(follower);
+            sendAppend(follower, follower.sent);
+        }
+    }
+
+    /** Returns false if this replica should stop leading. */
+    boolean tick() {
+        if (successor != null && host.now() > handOverDeadline) {
+            successor = null;
+        }
+        heartbeat();
+        if (!self.voter && isCurrent() && log.configurationIndex() <= raft.commit()) {
+            voters.stream().max(Comparator.comparingLong(p -> p.match)).ifPresent(this::sendTakeOver);
+            return false;
+        }
+        int heard = 0;
+        int heardProven = 0;
+        for (Progress voter : voters) {
+            if (voter == self || !isSilent(voter)) {
+                heard++;
+                heardProven += (voter == self ? raft.isProven() : voter.proven) ? 1 : 0;
+            }
+        }
+        // The replies that say who is proven take a moment to come.
+        boolean justElected = !isSilent(self);
+        return host.fitToLead() && (justElected || Quorum.reached(voters.size(), heard, heardProven));
+    }
+
+    void flush() {
+        if (logged < log.last()) {
+            long last = log.last();
+            host.logEntries(logged + 1, log.entries(logged, last));
+            logged = last;
+            host.afterSync(() -> synced(last));
+        }
+        followers.forEach(this::sendEntries);
+        if (roundWanted) {
+            roundWanted = false;
+            self.confirmed(++startedRound, raft.isProven());
+            askToConfirm(raft.isProven() && self.voter ? Quorum.majority(voters.size()) - 1 : voters.size());
+            countConfirmations();
+        }
+    }
+
+    /** What this replica has on disk now counts as held by a proven one. */
+    void becameProven() {
+        self.acknowledged(self.match, true);
+        advanceCommit();
+    }
+
+    /** No replica that could still use the log needs the entries up to here. */
+    long settled() {
+        long settled = raft.commit();
+        for (Progress follower : followers) {
+            if (follower.needsAfter >= log.base()) {
+                settled = Math.min(settled, follower.needsAfter);
+            }
+        }
+        return settled;
+    }
+
+    void receive(int from, RaftMessage message) {
+        Progress follower = progress(from);
+        if (follower == null || follower == self) {
+            return;
+        }
+        switch (message.getKind()) {
+            case APPENDED -> appended(follower, message);
+            case REFUSED -> refused(follower, message);
+            case NEED_SNAPSHOT -> needsSnapshot(follower);
+            case CONFIRMED -> {
+                follower.confirmed(message.getRound(), message.getProven());
+                countConfirmations();
+            }
+            default -> throw new IllegalArgumentException("not for a leader: " + message.getKind());
+        }
+    }
+
+    private void appended(Progress follower, RaftMessage message) {
+        follower.heardAt = host.now();
+        follower.acknowledged(Math.min(message.getIndex(), log.last()), message.getProven());
+        if (follower.probing && follower.match >= log.base()) {
+            follower.probing = false;
+            follower.sent = follower.match;
+        }
+        follower.sent = Math.max(follower.sent, follower.match);
+        markIfUnproven(follower, message.getBoot(), message.getProven());
+        advanceCommit();
+    }
+
+    private void refused(Progress follower, RaftMessage message) {
+        follower.heardAt = host.now();
+        follower.proven = message.getProven();
+        if (follower.probing && message.getIndex() != follower.sent) {
+            return;
+        }
+        follower.holdsAtMost(message.getCommit());
+        if (message.getIndex() <= log.base()) {
+            needsSnapshot(follower);
+        } else {
+            follower.probing = true;
+            follower.sent = message.getCommit();
+            sendAppend(follower, follower.sent);
+        }
+    }
+
+    private void needsSnapshot(Progress follower) {
+        follower.heardAt = host.now();
+        follower.probing = true;
+        follower.holdsAtMost(0);
+        host.snapshotNeeded(follower.node);
+    }
+
+    private void synced(long index) {
+        if (raft.leading() == this) {
+            self.acknowledged(index, raft.isProven());
+            advanceCommit();
+        }
+    }
+
+    private void markIfUnproven(Progress replica, long boot, boolean proven) {
+        if (!proven && replica.markedBoot != boot) {
+            replica.markedBoot = boot;
+            append(LogEntry.newBuilder()
+                    .setMarker(Marker.newBuilder().setNode(replica.node).setBoot(boot)));
+        }
+    }
+
+    private void advanceCommit() {
+        long index = reachedByQuorum(p -> p.match, p -> p.provenMatch);
+        if (index >= firstIndex) {
+            raft.commitThrough(index);
+        }
+        finishHandOver();
+    }
+
+    private void countConfirmations() {
+        confirmedRound = Math.max(confirmedRound, reachedByQuorum(p -> p.round, p -> p.provenRound));
+    }
+
+    /** The highest number that a quorum has reached. */
+    private long reachedByQuorum(ToLongFunction<Progress> any, ToLongFunction<Progress> proven) {
+        long best = 0;
+        for (Progress voter : voters) {
+            best = highestIfReached(best, any.applyAsLong(voter), any, proven);
+            best = highestIfReached(best, proven.applyAsLong(voter), any, proven);
+        }
+        return best;
+    }
+
+    private long highestIfReached(
+            long best, long number, ToLongFunction<Progress> any, ToLongFunction<Progress> proven) {
+        if (number <= best) {
+            return best;
+        }
+        int anyCount = 0;
+        int provenCount = 0;
+        for (Progress voter : voters) {
+            anyCount += any.applyAsLong(voter) >= number ? 1 : 0;
+            provenCount += proven.applyAsLong(voter) >= number ? 1 : 0;
+        }
+        return Quorum.reached(voters.size(), anyCount, provenCount) ? number : best;
+    }
+
+    /** Asks those first who confirmed most recently. */
+    private void askToConfirm(int count) {
+        followers.sort((a, b) -> Long.compare(b.provenRound, a.provenRound));
+        RaftMessage confirm = raft.message(Kind.CONFIRM).setRound(startedRound).build();
+        int asked = 0;
+        for (Progress follower : followers) {
+            if (follower.voter && asked++ < count) {
+                host.send(follower.node, confirm);
+            }
+        }
+    }
+
+    private void sendEntries(Progress follower) {
+        int batch = raft.tuning().appendBytes();
+        follower.probing |= follower.sent < log.base();
+        while (!follower.probing
+                && follower.sent < log.last()
+                && log.bytes(follower.match, follower.sent) < (long) WINDOW * batch) {
+            long through = follower.sent + 1;
+            while (through < log.last() && log.bytes(follower.sent, through + 1) <= batch) {
+                through++;
+            }
+            sendAppend(follower, through);
+        }
+    }
+
+    private void sendAppend(Progress follower, long through) {
+        long previous = Math.max(follower.sent, log.base());
+        RaftMessage.Builder append = raft.message(Kind.APPEND)
+                .setIndex(previous)
+                .setLogTerm(log.term(previous))
+                .setCommit(raft.commit())
+                .setSettled(settled());
+        for (long index = previous + 1; index <= through; index++) {
+            append.addEntries(log.entry(index));
+        }
+        follower.sent = Math.max(previous, through);
+        host.send(follower.node, append.build());
+    }
+
+    private void finishHandOver() {
+        if (successor != null && successor.match == log.last() && raft.commit() == log.last()) {
+            sendTakeOver(successor);
+        }
+    }
+
+    private void sendTakeOver(Progress voter) {
+        host.send(voter.node, raft.message(Kind.TAKE_OVER).build());
+    }
+
+    private long append(LogEntry.Builder entry) {
+        log.append(entry.setTerm(raft.term()).build());
+        return log.last();
+    }
+
+    private void trackMembers() {
+        Configuration configuration = log.configuration();
+        List<Integer> members = new ArrayList<>(configuration.getVotersList());
+        members.addAll(configuration.getLearnersList());
+        followers.removeIf(follower -> !members.contains(follower.node));
+        self.voter = false;
+        voters = new ArrayList<>();
+        for (int node : members) {
+            Progress progress = progress(node);
+            if (progress == null) {
+                progress = new Progress(node, logged, log.base(), host.now());
+                followers.add(progress);
+            }
+            progress.voter = configuration.getVotersList().contains(node);
+            if (progress.voter) {
+                voters.add(progress);
+            }
+        }
+    }
+
+    private boolean isSilent(Progress follower) {
+        return host.now() - follower.heardAt > 2 * raft.tuning().electionMillis();
+    }
+
+    private @Nullable Progress progress(int node) {
+        for (Progress follower : followers) {
+            if (follower.node == node) {
+                return follower;
+            }
+        }
+        return node == self.node ? self : null;
+    }
+}

@@ -1,0 +1,7 @@
+package io.lhstore.raft;
+
+/**
+ * @param electionMillis a follower campaigns after one to one and a half times this much silence
+ * @param appendBytes the size of one append, unless a single entry is larger
+ */
+public record Tuning(long heartbeatMillis, long electionMillis, int appendBytes) {}
