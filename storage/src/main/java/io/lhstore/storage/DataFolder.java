@@ -1,0 +1,215 @@
+package io.lhstore.storage;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.lhstore.core.io.DamagedException;
+import io.lhstore.core.io.Log;
+import io.lhstore.core.io.Rows;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A node's folder, held against any second user until it is closed. The layout is in docs/disk-format.md. */
+public final class DataFolder implements AutoCloseable {
+    /** The least memory that the rows work in. */
+    public static final long MIN_MEMORY_BYTES = 16 << 20;
+
+    private static final int VERSION = 1;
+    private static final String LOCK = "lhstore.lock";
+    private static final String CURRENT = "current";
+    private static final String CREATING = "creating";
+    private static final String DAMAGED = "damaged";
+    private static final String FORMAT = "FORMAT";
+    private static final String LOG = "log";
+    private static final String ROWS = "rows";
+    private static final Pattern ANY_FORMAT = Pattern.compile("lhstore data format (\\d+)\n(.*)", Pattern.DOTALL);
+    private static final Pattern SALT = Pattern.compile("salt (\\p{XDigit}{16}) \\1\n");
+
+    private final Lock lock;
+    private final boolean wasEmpty;
+    private final Disk disk;
+    private final SegmentedLog log;
+    private final RocksRows rows;
+
+    private DataFolder(Lock lock, long memoryBytes) throws IOException {
+        this.lock = lock;
+        Path current = lock.folder.resolve(CURRENT);
+        wasEmpty = !Files.exists(current);
+        disk = new Disk(lock.folder);
+        if (wasEmpty) {
+            create(lock.folder, memoryBytes, disk);
+        }
+        Disk.sync(lock.folder);
+        log = new SegmentedLog(current.resolve(LOG), readSalt(current), disk);
+        rows = RocksRows.open(current.resolve(ROWS), memoryBytes, disk);
+    }
+
+    /**
+     * Opens the folder, and creates it if it is missing or empty.
+     *
+     * @param memoryBytes bounds the rows' caches and write buffers, which are outside the Java heap
+     * @throws IOException with a message for the user, if the folder is in use, foreign or of an unknown format
+     * @throws DamagedException if its contents fail a check; see {@link #setAside}
+     */
+    public static DataFolder open(Path folder, long memoryBytes) throws IOException {
+        if (memoryBytes < MIN_MEMORY_BYTES) {
+            throw new IllegalArgumentException("Storage needs at least " + (MIN_MEMORY_BYTES >> 20) + " MiB of memory");
+        }
+        Lock lock = Lock.take(folder);
+        try {
+            return new DataFolder(lock, memoryBytes);
+        } catch (IOException | RuntimeException e) {
+            lock.close();
+            throw e;
+        }
+    }
+
+    /**
+     * Moves the contents of a closed folder out of the way in one atomic step, so that it next opens as empty. They
+     * replace any that were set aside earlier.
+     *
+     * @return where they are now
+     */
+    public static Path setAside(Path folder) throws IOException {
+        try (Lock lock = Lock.take(folder)) {
+            Path damaged = lock.folder.resolve(DAMAGED);
+            if (Files.exists(lock.folder.resolve(CURRENT))) {
+                Disk.deleteTree(damaged);
+                Files.move(lock.folder.resolve(CURRENT), damaged, ATOMIC_MOVE);
+                Disk.sync(lock.folder);
+            }
+            return damaged;
+        }
+    }
+
+    public Log log() {
+        return log;
+    }
+
+    public Rows rows() {
+        return rows;
+    }
+
+    /** Whether this opening found no contents, as in a new folder or after {@link #setAside}. */
+    public boolean wasEmpty() {
+        return wasEmpty;
+    }
+
+    /** Figures by name. Those that end in {@code _total} count up from the opening; the others are gauges. */
+    public Map<String, Long> metrics() {
+        Map<String, Long> metrics = new TreeMap<>(rows.metrics());
+        metrics.put("log_written_bytes_total", log.bytesWritten());
+        metrics.put("disk_free_bytes", disk.freeBytes());
+        return metrics;
+    }
+
+    /** Waits for calls in progress; later ones fail. Rows that were not flushed are lost, as in a crash. */
+    @Override
+    public void close() {
+        disk.stopWaiting();
+        try (lock;
+                log) {
+            rows.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The contents appear in one step, so any part that is missing later was lost. */
+    private static void create(Path folder, long memoryBytes, Disk disk) throws IOException {
+        Path creating = folder.resolve(CREATING);
+        Disk.deleteTree(creating);
+        Disk.createFolder(creating.resolve(LOG));
+        RocksRows.create(creating.resolve(ROWS), memoryBytes, disk);
+        String salt = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+        Files.writeString(
+                creating.resolve(FORMAT), "lhstore data format " + VERSION + "\nsalt " + salt + " " + salt + "\n");
+        Disk.sync(creating.resolve(FORMAT));
+        Disk.sync(creating);
+        Files.move(creating, folder.resolve(CURRENT), ATOMIC_MOVE);
+    }
+
+    private static long readSalt(Path current) throws IOException {
+        Path file = current.resolve(FORMAT);
+        Matcher format = ANY_FORMAT.matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "");
+        if (!format.matches()) {
+            throw new DamagedException(file + " is missing or unreadable", null);
+        }
+        if (!format.group(1).equals(Integer.toString(VERSION))) {
+            throw new IOException(current.getParent() + " has data format " + format.group(1)
+                    + ", and this lhstore reads only format " + VERSION);
+        }
+        Matcher salt = SALT.matcher(format.group(2));
+        if (!salt.matches() || !Files.isDirectory(current.resolve(LOG))) {
+            throw new DamagedException(current + " has lost its log or the log's salt", null);
+        }
+        return HexFormat.fromHexDigitsToLong(salt.group(1));
+    }
+
+    private record Lock(Path folder, FileChannel file) implements AutoCloseable {
+        /** Closing any channel on a file releases the whole process's lock on it, so a second one is never opened. */
+        private static final Set<Path> HELD = ConcurrentHashMap.newKeySet();
+
+        static Lock take(Path path) throws IOException {
+            if (Files.exists(path) && !Files.isDirectory(path)) {
+                throw new IOException(path + " is not a folder");
+            }
+            Disk.createFolder(path);
+            Path folder = path.toRealPath();
+            List<String> names = Disk.list(folder).stream()
+                    .map(entry -> entry.getFileName().toString())
+                    .filter(name -> !name.equals("lost+found"))
+                    .toList();
+            if (!names.isEmpty() && !names.contains(LOCK) && !Files.exists(folder.resolve(CURRENT, FORMAT))) {
+                throw new IOException(
+                        folder + " is not empty and is not an lhstore data folder: it holds " + names.getFirst());
+            }
+            if (!HELD.add(folder)) {
+                throw inUse(folder);
+            }
+            Lock lock;
+            try {
+                lock = new Lock(folder, FileChannel.open(folder.resolve(LOCK), CREATE, WRITE));
+            } catch (IOException e) {
+                HELD.remove(folder);
+                throw e;
+            }
+            try {
+                if (lock.file.tryLock() == null) {
+                    throw inUse(folder);
+                }
+                Disk.sync(folder);
+                return lock;
+            } catch (IOException e) {
+                lock.close();
+                throw e;
+            }
+        }
+
+        private static IOException inUse(Path folder) {
+            return new IOException(folder + " is in use by another lhstore node");
+        }
+
+        @Override
+        public void close() throws IOException {
+            if (file.isOpen()) {
+                file.close();
+                HELD.remove(folder);
+            }
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package io.lhstore.storage;
+
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.sun.nio.file.ExtendedOpenOption;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The file system under a data folder. Tests override it to fail. */
+class Disk {
+    private static final Logger LOG = LoggerFactory.getLogger(Disk.class);
+    private static final long SPACE_POLL_MILLIS = 200;
+
+    private final Path folder;
+    private final FileStore store;
+    private volatile boolean closing;
+
+    Disk(Path folder) throws IOException {
+        this.folder = folder;
+        this.store = Files.getFileStore(folder);
+    }
+
+    /** For writes of whole, aligned blocks, which bypass the page cache where the file system allows it. */
+    FileChannel openForBlocks(Path file) throws IOException {
+        if (LogFrame.BLOCK % store.getBlockSize() == 0) {
+            try {
+                return FileChannel.open(file, WRITE, ExtendedOpenOption.DIRECT);
+            } catch (IOException | UnsupportedOperationException e) {
+                LOG.debug("No direct writes to {}", file, e);
+            }
+        }
+        return FileChannel.open(file, WRITE);
+    }
+
+    void syncData(FileChannel file) throws IOException {
+        file.force(false);
+    }
+
+    long freeBytes() {
+        try {
+            return store.getUsableSpace();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Pauses a writer that found the disk full. To the node, a full disk is a hung one until there is room again. */
+    void awaitSpace() throws IOException {
+        if (closing) {
+            throw new IOException("The disk of " + folder + " is full");
+        }
+        try {
+            Thread.sleep(SPACE_POLL_MILLIS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("The disk of " + folder + " is full");
+        }
+    }
+
+    void stopWaiting() {
+        closing = true;
+    }
+
+    /** Makes a file's contents, or a folder's names, durable. */
+    static void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, READ)) {
+            channel.force(true);
+        }
+    }
+
+    /** Creates the folder and its missing parents, durably. */
+    static void createFolder(Path folder) throws IOException {
+        Path parent = folder.toAbsolutePath().getParent();
+        if (parent != null && !Files.isDirectory(folder)) {
+            createFolder(parent);
+            Files.createDirectories(folder);
+            sync(parent);
+        }
+    }
+
+    static List<Path> list(Path folder) throws IOException {
+        try (Stream<Path> entries = Files.list(folder)) {
+            return entries.sorted().toList();
+        }
+    }
+
+    static void deleteTree(Path path) throws IOException {
+        if (Files.exists(path)) {
+            try (Stream<Path> tree = Files.walk(path)) {
+                for (Path entry : tree.toList().reversed()) {
+                    Files.delete(entry);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package io.lhstore.storage;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+
+/** A data folder that a test opens again and again. */
+final class TestFolder implements AutoCloseable {
+    static final long MEMORY_BYTES = 64 << 20;
+
+    private DataFolder open;
+
+    DataFolder reopen(Path path) {
+        close();
+        try {
+            open = DataFolder.open(path, MEMORY_BYTES);
+            return open;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        if (open != null) {
+            open.close();
+            open = null;
+        }
+    }
+}
