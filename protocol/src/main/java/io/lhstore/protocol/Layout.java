@@ -4,52 +4,65 @@ import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.Table;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A copy of the placement table, kept current with deltas. Version 0 is empty. Not thread-safe. */
 public final class Layout {
+    /** Followers of the table are mostly one or two versions behind, and ask for the same few deltas. */
+    private static final int CACHED_DELTAS = 8;
+
     private Table header = Table.newBuilder().setBuckets(1).build();
     private final NavigableMap<Integer, Member> members = new TreeMap<>();
-    private long membersChanged;
-    private final List<@Nullable Placement> placements = new ArrayList<>();
+    /** By id: a version no older than the member's last change. */
+    private long[] memberVersions = new long[0];
+
+    private Placements placements = new Placements(1);
+    private final Map<Long, Table> deltas = new HashMap<>();
 
     /** Returns false, and changes nothing, if the table is not newer or starts after this version. */
     public boolean apply(Table table) {
         if (table.getVersion() <= version() || table.getSince() > version()) {
             return false;
         }
+        if (version() == 0) {
+            placements = new Placements(table.getParameters().getReplicas());
+        }
         header = table.toBuilder().clearSince().clearMembers().clearPlacements().build();
+        deltas.clear();
         for (Member member : table.getMembersList()) {
-            members.put(member.getId(), member);
-            membersChanged = table.getVersion();
-        }
-        for (Placement placement : table.getPlacementsList()) {
-            int slot = placement.getGroup() - Groups.ORACLE;
-            while (placements.size() <= slot) {
-                placements.add(null);
+            if (!member.equals(members.put(member.getId(), member))) {
+                if (memberVersions.length <= member.getId()) {
+                    memberVersions = Arrays.copyOf(memberVersions, member.getId() * 3 / 2 + 1);
+                }
+                memberVersions[member.getId()] = table.getVersion();
             }
-            placements.set(slot, placement);
         }
+        table.getPlacementsList().forEach(placements::put);
         return true;
     }
 
     /** What a copy at that version lacks. */
     public Table since(long version) {
+        boolean recent = version > 0 && version <= version() && version() - version <= CACHED_DELTAS;
+        return recent ? deltas.computeIfAbsent(version, this::delta) : delta(version);
+    }
+
+    private Table delta(long version) {
         Table.Builder delta = header.toBuilder().setSince(version);
-        if (membersChanged > version) {
-            delta.addAllMembers(members.values());
-        }
-        for (Placement placement : placements) {
-            if (placement != null && placement.getVersion() > version) {
-                delta.addPlacements(placement);
+        for (int id = 0; id < memberVersions.length; id++) {
+            if (memberVersions[id] > version) {
+                delta.addMembers(members.get(id));
             }
         }
+        placements.forEachNewerThan(version, delta::addPlacements);
         return delta.build();
     }
 
@@ -59,6 +72,11 @@ public final class Layout {
 
     public int buckets() {
         return header.getBuckets();
+    }
+
+    /** Above the number of every bucket that has a placement, those beyond the image included. */
+    public int bucketLimit() {
+        return Math.max(0, placements.groupLimit());
     }
 
     public long fence() {
@@ -83,23 +101,20 @@ public final class Layout {
     }
 
     public @Nullable Placement placement(int group) {
-        int slot = group - Groups.ORACLE;
-        return slot >= 0 && slot < placements.size() ? placements.get(slot) : null;
+        return placements.contains(group) ? placements.get(group) : null;
     }
 
     /** The group's replicas, the preferred leader first; for an unknown bucket, its nearest ancestor's. */
     public List<Integer> replicas(int group) {
-        Placement placement = placement(group);
-        if (placement != null) {
-            return placement.getReplicasList();
+        if (placements.contains(group)) {
+            return placements.replicas(group);
         }
         return group > 0 ? replicas(Lh.parent(group)) : List.of();
     }
 
     /** The bucket that owns the hash, counting finished splits beyond the advertised image. */
     public int owner(long hash) {
-        int bucket = Lh.address(hash, buckets());
         int deeper = Lh.h(Lh.level(buckets()) + 1, hash);
-        return placement(deeper) != null ? deeper : bucket;
+        return placements.contains(deeper) ? deeper : Lh.address(hash, buckets());
     }
 }

@@ -39,6 +39,26 @@ public enum Setting {
     DISK_RESERVE_BYTES(1L << 30),
     /** The size of the table of recent writes that answers conflict checks. A power of two. */
     RECENT_WRITE_SLOTS(1 << 18),
+    /** A node that has not reported for this long is down: routed around, and not waited for. */
+    DOWN_MILLIS(3000),
+    /** The replicas of a node that stays down this long are rebuilt elsewhere. */
+    REPAIR_MILLIS(30_000),
+    /** The file splits when its buckets are this full on average. */
+    LOAD_FACTOR_PERCENT(80),
+    /** A young file splits early, until each node can lead this many buckets. */
+    LEADERS_PER_NODE(6),
+    /** Early splits stop where buckets would hold less than this on average. */
+    EARLY_SPLIT_BYTES(1 << 20),
+    /** Splits that may be under way at once, or one for each node if that is more. */
+    SPLITS_AT_ONCE(64),
+    /** Moves that a node may be sending, and as many that it may be receiving. */
+    MOVES_PER_NODE(8),
+    /** A move gets another target after this long, plus an allowance for its size. */
+    MOVE_PATIENCE_MILLIS(30_000),
+    /** The balancer acts on nodes that are further than this from the mean. */
+    BALANCE_PERCENT(4),
+    /** The least time between two steps of the safe point. With a long retention time they are rarer. */
+    FENCE_MILLIS(2000),
     /** Forward as the LH* paper does, from the addressed bucket's level, and not straight to the known owner. */
     PAPER_FORWARDING(0),
     /** Treat the disk as current at every start, as plain Raft does. An old copy of it can then lose data. */

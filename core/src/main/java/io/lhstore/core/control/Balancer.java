@@ -1,0 +1,123 @@
+package io.lhstore.core.control;
+
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.wire.Placement;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Evens out the nodes' bytes. A move is ordered only if it lowers the sum of the squared loads by a margin, so the
+ * balancer cannot oscillate, and only if a node is outside the tolerance, so a quiet cluster is left alone.
+ */
+final class Balancer {
+    private static final int SAMPLE = 32;
+    /** Giver and taker must differ by this many times the bucket, or drift in its size could send it back. */
+    private static final double MARGIN = 1.25;
+
+    private final Plan plan;
+    private final Ring ring;
+    private final Placer placer;
+    private final Splitter splitter;
+    private final double tolerance;
+    private double low;
+    private double high;
+
+    Balancer(Plan plan, Ring ring, Placer placer, Splitter splitter, Settings settings) {
+        this.plan = plan;
+        this.ring = ring;
+        this.placer = placer;
+        this.splitter = splitter;
+        this.tolerance = settings.get(Setting.BALANCE_PERCENT) / 100.0;
+    }
+
+    void order(List<Host> live) {
+        double mean = live.stream().mapToDouble(placer::load).average().orElse(0);
+        low = mean * (1 - tolerance);
+        high = mean * (1 + tolerance);
+        List<Host> emptiestFirst = new ArrayList<>(live);
+        emptiestFirst.sort(Comparator.comparingDouble(placer::load));
+        Deque<Host> hungry = new ArrayDeque<>(emptiestFirst.stream()
+                .filter(host -> placer.load(host) < mean && placer.canReceive(host))
+                .toList());
+        for (Host giver : emptiestFirst.reversed()) {
+            if (!giveToNeighbour(giver, mean) && placer.load(giver) > high) {
+                Host far = hungry.poll();
+                if (far == null || !giveAway(giver, far)) {
+                    giveToNeighbour(giver, placer.load(giver));
+                }
+            }
+        }
+    }
+
+    private boolean giveToNeighbour(Host giver, double below) {
+        double load = placer.load(giver);
+        double limit = load > high ? below : Math.min(load, low);
+        List<Host> takers = ring.near(giver).stream()
+                .filter(host -> placer.load(host) < limit && placer.canReceive(host))
+                .sorted(Comparator.comparingDouble(placer::load))
+                .toList();
+        if (takers.isEmpty()) {
+            return false;
+        }
+        Placement best = null;
+        List<Host> bestTarget = List.of();
+        double bestGain = 0;
+        for (Placement placement : movable(giver)) {
+            double weight = placer.weight(placement);
+            List<Host> others = Host.without(plan.hosts(placement), giver);
+            int flaws = placer.flaws(giver, others, Ring.STRETCH);
+            for (Host taker : takers) {
+                double gain = weight * (load - placer.load(taker) - MARGIN * weight);
+                if (gain <= bestGain) {
+                    break;
+                }
+                if (!others.contains(taker) && placer.flaws(taker, others, Ring.REACH) <= flaws) {
+                    others.add(taker);
+                    best = placement;
+                    bestTarget = others;
+                    bestGain = gain;
+                    break;
+                }
+            }
+        }
+        if (best != null) {
+            placer.move(best, bestTarget);
+        }
+        return best != null;
+    }
+
+    /** Moves all replicas of a bucket to another part of the ring, where passing load along would take many moves. */
+    private boolean giveAway(Host giver, Host taker) {
+        if (ring.distance(giver, taker) <= Ring.REACH || !placer.canReceive(taker)) {
+            return false;
+        }
+        List<Host> target = placer.complete(List.of(taker), placer::canReceive);
+        for (Placement placement : movable(giver)) {
+            List<Host> holders = plan.hosts(placement);
+            if (target.size() == holders.size()
+                    && load(holders) - load(target) > MARGIN * placer.weight(placement) * holders.size()
+                    && placer.flaws(target, Ring.REACH) <= placer.flaws(holders, Ring.STRETCH)) {
+                placer.move(placement, target);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private double load(List<Host> hosts) {
+        return hosts.stream().mapToDouble(placer::load).sum();
+    }
+
+    private List<Placement> movable(Host giver) {
+        List<Placement> sample = placer.sample(giver, SAMPLE);
+        sample.removeIf(placement -> {
+            List<Host> holders = plan.hosts(placement);
+            return !splitter.leavesAlone(placement) || !Host.allStaying(holders) || !placer.canSend(holders);
+        });
+        return sample;
+    }
+}

@@ -1,0 +1,148 @@
+package io.lhstore.core.control;
+
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.GroupFact;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.Report;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.Table;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The control group's leader, for one term. It hears reports and drafts changes of the table, one at a time. */
+public final class Controller {
+    /** A large table is taken in over several ticks, so that the node's loop does not stall. */
+    private static final int BUCKETS_INDEXED_PER_TICK = 32_768;
+    /** A pass looks at every node, so passes are rarer in a large cluster: this much time apart for each node. */
+    private static final double PASS_MILLIS_PER_NODE = 0.1;
+
+    private final Layout layout;
+    private final Settings settings;
+    private final Roster roster;
+    private final Ring ring = new Ring();
+    private final Plan plan;
+    private final Placer placer;
+    private final SafePoint safePoint;
+    private final Facts facts;
+    private final Splitter splitter;
+    private final Repair repair;
+    private final SystemGroups systemGroups;
+    private final Balancer balancer;
+    private final LeaderBalancer leaderBalancer;
+    private final Retirement retirement;
+
+    private long lastCallMillis;
+    private long now;
+    private long nextPass;
+    private long nextBalance;
+
+    /** The caller keeps {@code layout} at the applied table. */
+    public Controller(Layout layout, Settings settings, RandomGenerator random, long nowMillis) {
+        this.layout = layout;
+        this.settings = settings;
+        lastCallMillis = nowMillis;
+        roster = new Roster(layout.members(), settings);
+        plan = new Plan(layout, roster);
+        placer = new Placer(plan, ring, settings, random);
+        safePoint = new SafePoint(layout, settings);
+        facts = new Facts(plan, safePoint);
+        splitter = new Splitter(plan, settings);
+        repair = new Repair(plan, roster, placer, splitter, settings);
+        systemGroups = new SystemGroups(plan, roster);
+        balancer = new Balancer(plan, ring, placer, splitter, settings);
+        leaderBalancer = new LeaderBalancer(plan, ring, placer, splitter, settings);
+        retirement = new Retirement(plan, roster);
+        plan.index(BUCKETS_INDEXED_PER_TICK);
+    }
+
+    /** A report with id 0 and an unknown address is from a new node, which will find its id in the table. */
+    public void onReport(Report report, long nowMillis) {
+        advanceClock(nowMillis);
+        if (roster.hear(report, now)) {
+            safePoint.hearCollectable(report.getCollectable());
+            for (GroupFact fact : report.getGroupsList()) {
+                facts.hear(fact, report.getMember().getId());
+            }
+        }
+    }
+
+    /** Drain and remove. OK means that a coming change will show it, unless this leader is deposed first. */
+    public Response.Builder onAdmin(AdminRequest request) {
+        if (!plan.ready()) {
+            return Response.newBuilder().setCode(Response.Code.RETRY).setDetail("the control group has a new leader");
+        }
+        String objection = switch (request.getActionCase()) {
+            case DRAIN -> retirement.retire(request.getDrain(), Member.State.DRAINING);
+            case REMOVE -> retirement.retire(request.getRemove(), Member.State.REMOVED);
+            default -> "not a request for the control group";
+        };
+        return objection == null
+                ? Response.newBuilder()
+                : Response.newBuilder().setCode(Response.Code.INVALID).setDetail(objection);
+    }
+
+    /** To be called every tick. A returned delta must apply before the next call, or this controller be dropped. */
+    public @Nullable Table nextChange(long nowMillis) {
+        advanceClock(nowMillis);
+        if (now < nextPass || !(plan.ready() || plan.index(BUCKETS_INDEXED_PER_TICK))) {
+            return null;
+        }
+        long passMillis = settings.get(Setting.REPORT_MILLIS) / 4
+                + (long) (PASS_MILLIS_PER_NODE * ring.hosts().size());
+        nextPass = now + passMillis;
+        plan.begin(now);
+        roster.review(now);
+        if (ring.review(roster.all()) || roster.hasChanges()) {
+            placer.survey();
+        }
+        facts.record();
+        splitter.order(ring.hosts().size());
+        if (now >= nextBalance) {
+            nextBalance = now + 2 * passMillis;
+            place();
+        }
+        safePoint.advance(plan.bucketCount(), now);
+        return delta();
+    }
+
+    private void place() {
+        systemGroups.order();
+        repair.order();
+        // A new leader that balanced on the first few sizes would see the other nodes as empty.
+        if (plan.allMeasured() || now >= settings.get(Setting.REPAIR_MILLIS)) {
+            List<Host> live = ring.hosts().stream().filter(host -> host.live).toList();
+            balancer.order(live);
+            leaderBalancer.order(live);
+        }
+    }
+
+    private @Nullable Table delta() {
+        List<Member> members = roster.takeChanges();
+        if (members.isEmpty()
+                && plan.changes().isEmpty()
+                && safePoint.fence() == layout.fence()
+                && safePoint.safe() == layout.safePoint()) {
+            return null;
+        }
+        return Table.newBuilder()
+                .setSince(layout.version())
+                .setVersion(layout.version() + 1)
+                .setBuckets(plan.image())
+                .setFence(safePoint.fence())
+                .setSafePoint(safePoint.safe())
+                .setParameters(layout.parameters())
+                .addAllMembers(members)
+                .addAllPlacements(plan.changes())
+                .build();
+    }
+
+    /** Time in which this node was paused, or its clock jumped, is not silence of the others. */
+    private void advanceClock(long nowMillis) {
+        now += Math.clamp(nowMillis - lastCallMillis, 0, settings.get(Setting.REPORT_MILLIS));
+        lastCallMillis = nowMillis;
+    }
+}

@@ -1,0 +1,101 @@
+package io.lhstore.core.control;
+
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.Parameters;
+import io.lhstore.protocol.wire.Placement;
+import io.lhstore.protocol.wire.Table;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+
+/** The first table of a cluster. */
+public final class Genesis {
+    private static final int MOST_REPLICAS = 7;
+
+    private Genesis() {}
+
+    /**
+     * With no initial bucket count, the file starts with enough to spread over the nodes.
+     *
+     * @throws IllegalArgumentException if the request describes no workable cluster
+     */
+    public static Table table(AdminRequest.Init init) {
+        check(init);
+        Roster roster = new Roster(init.getMembersList(), Settings.DEFAULTS);
+        List<Host> storage = roster.all().stream().filter(Host::keepsBuckets).toList();
+        Parameters.Builder parameters = init.getParameters().toBuilder();
+        require(
+                storage.size() >= parameters.getReplicas(),
+                "%d replicas need as many storage nodes, but there are %d"
+                        .formatted(parameters.getReplicas(), storage.size()));
+        if (parameters.getInitialBuckets() == 0) {
+            parameters.setInitialBuckets(Splitter.enoughToSpread(storage.size(), Settings.DEFAULTS));
+        }
+        Table.Builder table = Table.newBuilder()
+                .setVersion(1)
+                .setBuckets(parameters.getInitialBuckets())
+                .setParameters(parameters)
+                .addAllMembers(init.getMembersList());
+
+        List<Host> system = SystemGroups.choose(roster.all(), List.of(roster.get(1)), List.of());
+        table.addPlacements(placement(Groups.CONTROL, system).setVersion(1));
+        Collections.rotate(system, -1);
+        table.addPlacements(placement(Groups.ORACLE, system).setVersion(1));
+
+        Layout layout = new Layout();
+        layout.apply(table.build());
+        Plan plan = new Plan(layout, roster);
+        Ring ring = new Ring();
+        ring.review(roster.all());
+        Placer placer = new Placer(plan, ring, Settings.DEFAULTS, new Random(parameters.getCluster()));
+        for (int bucket = 0; bucket < table.getBuckets(); bucket++) {
+            // From the back: a bucket too many should not fall to the nodes that lead the control group and the oracle.
+            Host leader = storage.reversed().get(bucket % storage.size());
+            Placement.Builder placement = placement(bucket, placer.complete(List.of(leader), host -> true))
+                    .setLevel(Lh.bucketLevel(bucket, table.getBuckets()));
+            plan.put(placement);
+            table.addPlacements(placement.setVersion(1));
+        }
+        return table.build();
+    }
+
+    private static Placement.Builder placement(int group, List<Host> hosts) {
+        return Placement.newBuilder().setGroup(group).addAllReplicas(Host.ids(hosts));
+    }
+
+    private static void check(AdminRequest.Init init) {
+        Parameters parameters = init.getParameters();
+        require(
+                parameters.getReplicas() >= 1 && parameters.getReplicas() <= MOST_REPLICAS,
+                "the number of replicas must be from 1 to " + MOST_REPLICAS);
+        require(parameters.getBucketBytes() > 0, "the bucket size must be positive");
+        require(
+                parameters.getInitialBuckets() >= 0 && parameters.getInitialBuckets() <= Splitter.MOST_BUCKETS,
+                "a file has at most " + Splitter.MOST_BUCKETS + " buckets");
+        require(parameters.getRetentionMillis() >= 0, "the retention time must not be negative");
+        require(init.getMembersCount() > 0, "a cluster needs at least one node");
+        Set<String> addresses = new HashSet<>();
+        for (Member member : init.getMembersList()) {
+            require(!member.getAddress().isEmpty(), "every node needs an address");
+            require(addresses.add(member.getAddress()), member.getAddress() + " is listed twice");
+            require(member.getId() == addresses.size(), "nodes must be numbered from 1, in order");
+            require(member.getState() == Member.State.UP, "every node must start as up");
+        }
+        require(
+                init.getMembers(0).getRole() != Member.Role.RELAY,
+                "the first node hosts the control group, so it cannot be a relay");
+    }
+
+    private static void require(boolean condition, String message) {
+        if (!condition) {
+            throw new IllegalArgumentException(message);
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package io.lhstore.core.control;
+
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.wire.Placement;
+import java.util.List;
+
+/**
+ * Evens out the preferred leaders, by their number and by their share of the hash space, which is their share of the
+ * requests. The two differ because a bucket that has not split yet is twice as busy as one that has.
+ */
+final class LeaderBalancer {
+    private static final int SAMPLE = 64;
+    private static final int HANDOVERS_PER_PASS = 2;
+    /** Below this, a gain is a rounding error, and its reverse could look like a gain too. */
+    private static final double LEAST_GAIN = 1e-9;
+
+    private final Plan plan;
+    private final Ring ring;
+    private final Placer placer;
+    private final Splitter splitter;
+    private final double tolerance;
+    private double meanCount;
+    private double meanShare;
+
+    LeaderBalancer(Plan plan, Ring ring, Placer placer, Splitter splitter, Settings settings) {
+        this.plan = plan;
+        this.ring = ring;
+        this.placer = placer;
+        this.splitter = splitter;
+        this.tolerance = settings.get(Setting.BALANCE_PERCENT) / 100.0;
+    }
+
+    void order(List<Host> live) {
+        meanCount = live.stream().mapToInt(host -> host.leaders).average().orElse(0);
+        meanShare =
+                live.stream().mapToDouble(host -> host.leaderShare).average().orElse(0);
+        if (meanCount == 0) {
+            return;
+        }
+        for (Host giver : live) {
+            if (over(giver) || ring.near(giver).stream().anyMatch(this::under)) {
+                int given = 0;
+                while (given < HANDOVERS_PER_PASS && handOver(giver)) {
+                    given++;
+                }
+            }
+        }
+    }
+
+    private boolean over(Host host) {
+        return Math.max(host.leaders / meanCount, host.leaderShare / meanShare) > 1 + tolerance;
+    }
+
+    private boolean under(Host host) {
+        return host.live && Math.min(host.leaders / meanCount, host.leaderShare / meanShare) < 1 - tolerance;
+    }
+
+    private boolean handOver(Host giver) {
+        Placement.Builder best = null;
+        double bestGain = LEAST_GAIN;
+        for (Placement placement : placer.sample(giver, SAMPLE)) {
+            if (placement.getReplicas(0) != giver.id || !splitter.leavesAlone(placement)) {
+                continue;
+            }
+            List<Host> holders = plan.hosts(placement);
+            for (Host taker : holders) {
+                double gain = gain(giver, taker, placement);
+                if (gain > bestGain && (over(giver) || under(taker)) && Host.allStaying(holders)) {
+                    best = placement.toBuilder()
+                            .clearReplicas()
+                            .addReplicas(taker.id)
+                            .addAllReplicas(Host.ids(Host.without(holders, taker)));
+                    bestGain = gain;
+                }
+            }
+        }
+        if (best != null) {
+            plan.put(best);
+        }
+        return best != null;
+    }
+
+    /** Half of the fall in the sum of the squares of both measures. */
+    private double gain(Host giver, Host taker, Placement placement) {
+        double share = Plan.share(placement);
+        return (giver.leaders - taker.leaders - 1) / (meanCount * meanCount)
+                + share * (giver.leaderShare - taker.leaderShare - share) / (meanShare * meanShare);
+    }
+}

@@ -1,0 +1,161 @@
+package io.lhstore.core.control;
+
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.Placement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Judges sets of replicas, and finds hosts to complete them. */
+final class Placer {
+    // Each kind of flaw outweighs any number of the next.
+    private static final int SAME_MACHINE = 1 << 16;
+    private static final int SAME_ZONE = 1 << 8;
+    private static final int TOO_FAR = 1;
+
+    /** An empty bucket still draws requests, so it weighs this much of a full one. */
+    private static final double EMPTY_WEIGHT = 1.0 / 16;
+
+    private final Plan plan;
+    private final Ring ring;
+    private final RandomGenerator random;
+    private final int movesPerNode;
+    private int unavoidableFlaws;
+
+    Placer(Plan plan, Ring ring, Settings settings, RandomGenerator random) {
+        this.plan = plan;
+        this.ring = ring;
+        this.random = random;
+        this.movesPerNode = settings.getInt(Setting.MOVES_PER_NODE);
+    }
+
+    /** To be called when the members change. With too few machines or zones, some replicas must share one. */
+    void survey() {
+        unavoidableFlaws = SAME_MACHINE * fewestPairs(Member::getMachine) + SAME_ZONE * fewestPairs(Member::getZone);
+    }
+
+    private int fewestPairs(Function<Member, String> domain) {
+        long domains = ring.hosts().stream()
+                .map(host -> domain.apply(host.member))
+                .distinct()
+                .count();
+        return IntStream.range(0, plan.parameters().getReplicas())
+                .map(replica -> replica / (int) Math.max(1, domains))
+                .sum();
+    }
+
+    boolean improvable(int flaws) {
+        return flaws > unavoidableFlaws;
+    }
+
+    double load(Host host) {
+        return weigh(host.bytes, host.share);
+    }
+
+    double weight(Placement placement) {
+        return weigh(plan.bytes(placement.getGroup()), Plan.share(placement));
+    }
+
+    private double weigh(long bytes, double share) {
+        return bytes + share * plan.image() * plan.parameters().getBucketBytes() * EMPTY_WEIGHT;
+    }
+
+    boolean canReceive(Host host) {
+        return host.takesBuckets() && host.movesIn < movesPerNode;
+    }
+
+    boolean canSend(List<Host> holders) {
+        return Plan.sender(holders).movesOut < movesPerNode;
+    }
+
+    /** How badly a host goes with the other replicas of a bucket. */
+    int flaws(Host host, List<Host> others, int reach) {
+        int flaws = 0;
+        for (Host other : others) {
+            flaws += host.sharesMachine(other) ? SAME_MACHINE : 0;
+            flaws += host.sharesZone(other) ? SAME_ZONE : 0;
+            flaws += ring.distance(host, other) > reach ? TOO_FAR : 0;
+        }
+        return flaws;
+    }
+
+    int flaws(List<Host> hosts, int reach) {
+        int flaws = 0;
+        for (int count = 1; count < hosts.size(); count++) {
+            flaws += flaws(hosts.get(count), hosts.subList(0, count), reach);
+        }
+        return flaws;
+    }
+
+    /** The host with the fewest flaws, then one that can receive at once, then the emptiest. */
+    @Nullable
+    Host companion(List<Host> kept, Predicate<Host> allowed) {
+        List<Host> near = new ArrayList<>();
+        kept.stream().filter(host -> host.seat >= 0).forEach(host -> near.addAll(ring.near(host)));
+        Host best = best(near, kept, allowed);
+        return best != null ? best : best(ring.hosts(), kept, allowed);
+    }
+
+    private @Nullable Host best(List<Host> candidates, List<Host> kept, Predicate<Host> allowed) {
+        Host best = null;
+        int bestRank = Integer.MAX_VALUE;
+        // A random start breaks ties, so that a node's buckets are scattered over all its neighbours.
+        int start = random.nextInt(Math.max(1, candidates.size()));
+        for (int i = 0; i < candidates.size(); i++) {
+            Host host = candidates.get((start + i) % candidates.size());
+            if (!host.takesBuckets() || kept.contains(host) || !allowed.test(host)) {
+                continue;
+            }
+            int rank = 2 * flaws(host, kept, Ring.REACH) + (canReceive(host) ? 0 : 1);
+            if (best == null || rank < bestRank || (rank == bestRank && load(host) < load(best))) {
+                best = host;
+                bestRank = rank;
+            }
+        }
+        return best;
+    }
+
+    /** The kept hosts and then their best companions: a full set of replicas, if there are enough hosts. */
+    List<Host> complete(List<Host> kept, Predicate<Host> allowed) {
+        List<Host> hosts = new ArrayList<>(kept);
+        while (hosts.size() < plan.parameters().getReplicas()) {
+            Host companion = companion(hosts, allowed);
+            if (companion == null) {
+                break;
+            }
+            hosts.add(companion);
+        }
+        return hosts;
+    }
+
+    /** Orders a move. The leader stays if it can, as every handover costs a stall and a forward for each client. */
+    void move(Placement placement, List<Host> hosts) {
+        Host leader = plan.hosts(placement).getFirst();
+        if (!leader.live || !hosts.contains(leader)) {
+            leader = Collections.min(
+                    hosts, Comparator.comparing((Host host) -> !host.live).thenComparing(host -> host.leaderShare));
+        }
+        List<Host> target = Host.without(hosts, leader);
+        target.addFirst(leader);
+        plan.move(placement, target);
+    }
+
+    /** Up to that many of a host's buckets, from a random start. */
+    List<Placement> sample(Host host, int count) {
+        int size = host.buckets.size();
+        int start = random.nextInt(Math.max(1, size));
+        List<Placement> sample = new ArrayList<>();
+        for (int i = 0; i < Math.min(count, size); i++) {
+            sample.add(plan.get(host.buckets.getInt((start + i) % size)));
+        }
+        return sample;
+    }
+}

@@ -1,0 +1,224 @@
+package io.lhstore.core.control;
+
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.Parameters;
+import io.lhstore.protocol.wire.Placement;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The placements as they will be once the change being drafted, or in flight, has applied. Every edit goes through
+ * here, which keeps each host's load current without a scan.
+ */
+final class Plan {
+    /** A move under way, and the node that is expected to send its snapshots. */
+    record Move(long orderedAt, Host sender, List<Host> newcomers) {}
+
+    private final Layout layout;
+    private final Roster roster;
+    private final Map<Integer, Placement> draft = new TreeMap<>();
+    private final Map<Integer, Move> moves = new TreeMap<>();
+    private final LongArrayList bytes = new LongArrayList();
+    private final BitSet measured = new BitSet();
+    private int measuredCount;
+    private long totalBytes;
+    private int indexed;
+    private int bucketCount;
+    private int image;
+    private long version;
+    private long now;
+
+    Plan(Layout layout, Roster roster) {
+        this.layout = layout;
+        this.roster = roster;
+        this.image = layout.buckets();
+    }
+
+    /** Starts the next change. The last one has applied. */
+    void begin(long now) {
+        this.now = now;
+        version = layout.version() + 1;
+        draft.clear();
+    }
+
+    Collection<Placement> changes() {
+        return draft.values();
+    }
+
+    /** Takes in some more of the table that this controller inherited. Returns whether all of it is in. */
+    boolean index(int budget) {
+        for (int end = indexed + budget; indexed < end && indexed < layout.bucketLimit(); indexed++) {
+            Placement placement = layout.placement(indexed);
+            if (placement != null) {
+                account(null, placement);
+            }
+        }
+        if (indexed >= layout.bucketLimit()) {
+            indexed = Integer.MAX_VALUE;
+        }
+        return ready();
+    }
+
+    boolean ready() {
+        return indexed == Integer.MAX_VALUE;
+    }
+
+    Parameters parameters() {
+        return layout.parameters();
+    }
+
+    long now() {
+        return now;
+    }
+
+    int image() {
+        return image;
+    }
+
+    /** Those beyond the image too. */
+    int bucketCount() {
+        return bucketCount;
+    }
+
+    @Nullable
+    Placement find(int group) {
+        Placement drafted = draft.get(group);
+        return drafted != null ? drafted : layout.placement(group);
+    }
+
+    Placement get(int group) {
+        return Objects.requireNonNull(find(group));
+    }
+
+    /** Where the group is going, or else where it is. The preferred leader is first. */
+    List<Host> hosts(Placement placement) {
+        return roster.get(placement.getTargetCount() > 0 ? placement.getTargetList() : placement.getReplicasList());
+    }
+
+    /**
+     * The two-forward fence: whether the group's home may change again. An entry's version is no older than the last
+     * change of its home, and it is in the table, so a new controller needs to remember nothing.
+     */
+    boolean settled(Placement placement) {
+        return placement.getTargetCount() == 0
+                && !placement.getSplit()
+                && placement.getConfigIndex() > 0
+                && placement.getVersion() <= roster.oldestView();
+    }
+
+    Map<Integer, Move> moves() {
+        return moves;
+    }
+
+    void move(Placement placement, List<Host> target) {
+        put(placement.toBuilder().clearTarget().addAllTarget(Host.ids(target)));
+    }
+
+    void put(Placement.Builder edit) {
+        Placement placement = edit.setVersion(version).build();
+        int group = placement.getGroup();
+        if (Groups.isBucket(group)) {
+            account(find(group), placement);
+        }
+        draft.put(group, placement);
+        while (group >= image && find(image) != null) {
+            image++;
+        }
+    }
+
+    long bytes(int bucket) {
+        return bucket < bytes.size() ? bytes.getLong(bucket) : 0;
+    }
+
+    long totalBytes() {
+        return totalBytes;
+    }
+
+    boolean allMeasured() {
+        return measuredCount == bucketCount;
+    }
+
+    void measure(Placement placement, long size) {
+        int bucket = placement.getGroup();
+        if (!measured.get(bucket)) {
+            measured.set(bucket);
+            measuredCount++;
+        }
+        long growth = size - bytes(bucket);
+        if (growth == 0) {
+            return;
+        }
+        while (bytes.size() <= bucket) {
+            bytes.add(0);
+        }
+        bytes.set(bucket, size);
+        totalBytes += growth;
+        if (bucket < indexed) {
+            hosts(placement).forEach(host -> host.bytes += growth);
+        }
+    }
+
+    static double share(Placement placement) {
+        return Math.scalb(1.0, -placement.getLevel());
+    }
+
+    private void account(@Nullable Placement old, Placement placement) {
+        int bucket = placement.getGroup();
+        List<Host> before = old == null ? List.of() : hosts(old);
+        List<Host> after = hosts(placement);
+        if (old == null) {
+            bucketCount++;
+        } else {
+            weigh(old, before, -1);
+        }
+        weigh(placement, after, 1);
+        for (Host host : before) {
+            if (!after.contains(host)) {
+                host.buckets.rem(bucket);
+            }
+        }
+        for (Host host : after) {
+            if (!before.contains(host)) {
+                host.buckets.add(bucket);
+            }
+        }
+        Move ended = moves.remove(bucket);
+        if (ended != null) {
+            occupy(ended, -1);
+        }
+        if (placement.getTargetCount() > 0) {
+            List<Host> holders = roster.get(placement.getReplicasList());
+            List<Host> newcomers =
+                    after.stream().filter(host -> !holders.contains(host)).toList();
+            Move move = new Move(now, sender(holders), newcomers);
+            moves.put(bucket, move);
+            occupy(move, 1);
+        }
+    }
+
+    static Host sender(List<Host> holders) {
+        return holders.stream().filter(host -> host.live).findFirst().orElse(holders.getFirst());
+    }
+
+    private void weigh(Placement placement, List<Host> hosts, int sign) {
+        double share = sign * share(placement);
+        for (Host host : hosts) {
+            host.share += share;
+            host.bytes += sign * bytes(placement.getGroup());
+        }
+        hosts.getFirst().leaders += sign;
+        hosts.getFirst().leaderShare += share;
+    }
+
+    private static void occupy(Move move, int sign) {
+        move.sender().movesOut += sign;
+        move.newcomers().forEach(host -> host.movesIn += sign);
+    }
+}

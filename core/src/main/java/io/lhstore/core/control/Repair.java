@@ -1,0 +1,142 @@
+package io.lhstore.core.control;
+
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.wire.Placement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives every bucket a full set of well-placed replicas: off lost and retired nodes, and past moves that are stuck. */
+final class Repair {
+    private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
+
+    private static final int EVACUATIONS_PER_PASS = 256;
+    private static final int INSPECTIONS_PER_PASS = 256;
+    /** A snapshot may share its sender's and its receiver's rate limits with this many others. */
+    private static final int SNAPSHOT_SLOWDOWN = 32;
+
+    private final Plan plan;
+    private final Roster roster;
+    private final Placer placer;
+    private final Splitter splitter;
+    private final Settings settings;
+    private int nextInspected;
+
+    Repair(Plan plan, Roster roster, Placer placer, Splitter splitter, Settings settings) {
+        this.plan = plan;
+        this.roster = roster;
+        this.placer = placer;
+        this.splitter = splitter;
+        this.settings = settings;
+    }
+
+    void order() {
+        List.copyOf(plan.moves().keySet()).forEach(this::watch);
+        for (Host host : roster.all()) {
+            if (!host.keepsBuckets()) {
+                placer.sample(host, EVACUATIONS_PER_PASS).forEach(this::replenish);
+            }
+        }
+        for (int i = Math.min(INSPECTIONS_PER_PASS, plan.image()); i > 0; i--) {
+            nextInspected = (nextInspected + 1) % plan.image();
+            Placement placement = plan.get(nextInspected);
+            if (placement.getReplicasCount() != plan.parameters().getReplicas()) {
+                replenish(placement);
+            } else if (splitter.leavesAlone(placement)) {
+                tidy(placement);
+            }
+        }
+    }
+
+    private void replenish(Placement placement) {
+        List<Host> holders = roster.get(placement.getReplicasList());
+        // Only a bucket that is short of a replica may pass the two-forward fence, or a pending split.
+        boolean urgent = !holders.stream().allMatch(host -> host.live);
+        if (placement.getTargetCount() > 0
+                || !(urgent || plan.settled(placement))
+                || !Host.majorityLive(holders)
+                || !placer.canSend(holders)) {
+            return;
+        }
+        int replicas = plan.parameters().getReplicas();
+        List<Host> kept = holders.stream()
+                .filter(Host::keepsBuckets)
+                .sorted(Comparator.comparing(host -> !host.live))
+                .limit(replicas)
+                .toList();
+        List<Host> target = placer.complete(kept, host -> true);
+        if (target.size() == replicas
+                && target.subList(kept.size(), replicas).stream().allMatch(placer::canReceive)) {
+            placer.move(placement, target);
+        }
+    }
+
+    /** Replaces the one replica that most reduces the bucket's flaws, which joins and earlier repairs leave behind. */
+    private void tidy(Placement placement) {
+        List<Host> holders = plan.hosts(placement);
+        int fewest = placer.flaws(holders, Ring.STRETCH);
+        if (!placer.improvable(fewest) || !Host.allStaying(holders) || !placer.canSend(holders)) {
+            return;
+        }
+        List<Host> best = null;
+        List<Host> fullestFirst = new ArrayList<>(holders);
+        fullestFirst.sort(Comparator.comparingDouble(placer::load).reversed());
+        for (Host leaving : fullestFirst) {
+            List<Host> target = placer.complete(Host.without(holders, leaving), host -> !host.equals(leaving));
+            int flaws = placer.flaws(target, Ring.STRETCH);
+            if (target.size() == holders.size() && flaws < fewest && placer.canReceive(target.getLast())) {
+                best = target;
+                fewest = flaws;
+            }
+        }
+        if (best != null) {
+            placer.move(placement, best);
+        }
+    }
+
+    /** Gives a move another target if it cannot finish, or has taken too long. */
+    private void watch(int bucket) {
+        Plan.Move move = Objects.requireNonNull(plan.moves().get(bucket));
+        Placement placement = plan.get(bucket);
+        List<Host> target = plan.hosts(placement);
+        long patience = settings.get(Setting.MOVE_PATIENCE_MILLIS)
+                + plan.bytes(bucket) * SNAPSHOT_SLOWDOWN * 1000 / settings.get(Setting.SNAPSHOT_BYTES_PER_SECOND);
+        boolean overdue = plan.now() - move.orderedAt() > patience;
+        Predicate<Host> sound =
+                host -> move.newcomers().contains(host) ? host.takesBuckets() && !overdue : host.keepsBuckets();
+        if (!overdue && target.getFirst().live && target.stream().allMatch(sound)) {
+            return;
+        }
+        int replicas = plan.parameters().getReplicas();
+        // The old holders may still have the data, so going back to them is the cheapest way out.
+        List<Host> kept = Stream.concat(
+                        target.stream().filter(sound),
+                        roster.get(placement.getReplicasList()).stream().filter(Host::keepsBuckets))
+                .distinct()
+                .limit(replicas)
+                .toList();
+        List<Host> next = placer.complete(kept, host -> !target.contains(host));
+        if (next.size() < replicas) {
+            next = new ArrayList<>(target);
+        }
+        if (!next.containsAll(target)) {
+            LOG.info("The move of bucket {} to nodes {} is stuck; trying {}", bucket, Host.ids(target), Host.ids(next));
+            placer.move(placement, next);
+        } else if (overdue || !target.getFirst().live) {
+            // What may be missing is the handover.
+            Host first = target.getFirst();
+            target.stream().skip(1).filter(host -> host.live).findFirst().ifPresent(leader -> {
+                List<Host> reordered = Host.without(Host.without(target, leader), first);
+                reordered.addFirst(leader);
+                reordered.addLast(first);
+                plan.move(placement, reordered);
+            });
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package io.lhstore.core.control;
+
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.Report;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The members: joins, liveness, and the oldest view among them. */
+final class Roster {
+    private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
+
+    private final List<Host> hosts = new ArrayList<>();
+    private final Map<String, Host> byAddress = new HashMap<>();
+    private final Map<Integer, Member> changed = new TreeMap<>();
+    private final long downMillis;
+    private final long repairMillis;
+    private long oldestView;
+
+    /** The controller's time starts at 0, and every member that the table calls up gets the benefit of the doubt. */
+    Roster(Collection<Member> members, Settings settings) {
+        downMillis = settings.get(Setting.DOWN_MILLIS);
+        repairMillis = settings.get(Setting.REPAIR_MILLIS);
+        for (Member member : members) {
+            add(member).heardAt = member.getState() == Member.State.DOWN ? -downMillis : 0;
+        }
+        review(0);
+    }
+
+    private Host add(Member member) {
+        Host host = new Host(member);
+        hosts.add(host);
+        if (!host.removed()) {
+            byAddress.put(member.getAddress(), host);
+        }
+        return host;
+    }
+
+    /** In the order of their ids, removed ones included. */
+    List<Host> all() {
+        return hosts;
+    }
+
+    @Nullable
+    Host find(int id) {
+        return id >= 1 && id <= hosts.size() ? hosts.get(id - 1) : null;
+    }
+
+    Host get(int id) {
+        return hosts.get(id - 1);
+    }
+
+    List<Host> get(List<Integer> ids) {
+        List<Host> found = new ArrayList<>(ids.size());
+        for (int id : ids) {
+            found.add(get(id));
+        }
+        return found;
+    }
+
+    /** Returns whether the report comes from a member that knows its id. */
+    boolean hear(Report report, long now) {
+        Member sender = report.getMember();
+        Host host = byAddress.get(sender.getAddress());
+        if (host == null && sender.getId() == 0 && !sender.getAddress().isEmpty()) {
+            host = add(sender.toBuilder().setId(hosts.size() + 1).clearState().build());
+            host.heardAt = now;
+            edit(host, host.member);
+        }
+        if (host == null || host.id != sender.getId()) {
+            return false;
+        }
+        host.heardAt = now;
+        host.oldestView = report.getOldestView();
+        host.diskFull = report.getDiskFull();
+        Member described = sender.toBuilder().setState(host.member.getState()).build();
+        if (!described.equals(host.member)) {
+            edit(host, described);
+        }
+        return true;
+    }
+
+    void review(long now) {
+        oldestView = Long.MAX_VALUE;
+        for (Host host : hosts) {
+            long silence = now - host.heardAt;
+            host.live = silence < downMillis && !host.removed();
+            host.lost = silence >= downMillis + repairMillis;
+            if (host.live) {
+                oldestView = Math.min(oldestView, host.oldestView);
+            }
+            if (!host.retired()) {
+                setState(host, host.live ? Member.State.UP : Member.State.DOWN);
+            }
+        }
+    }
+
+    /** No live node routes, or has a forwarded request in flight, under an older table than this. */
+    long oldestView() {
+        return oldestView;
+    }
+
+    void setState(Host host, Member.State state) {
+        if (host.member.getState() != state) {
+            edit(host, host.member.toBuilder().setState(state).build());
+            if (host.removed()) {
+                byAddress.remove(host.member.getAddress());
+            }
+        }
+    }
+
+    private void edit(Host host, Member member) {
+        LOG.info("Node {} at {} is {}", host.id, member.getAddress(), member.getState());
+        host.member = member;
+        changed.put(host.id, member);
+    }
+
+    boolean hasChanges() {
+        return !changed.isEmpty();
+    }
+
+    List<Member> takeChanges() {
+        List<Member> changes = List.copyOf(changed.values());
+        changed.clear();
+        return changes;
+    }
+}

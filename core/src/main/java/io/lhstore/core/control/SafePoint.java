@@ -1,0 +1,77 @@
+package io.lhstore.core.control;
+
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.GroupFact;
+import io.lhstore.protocol.wire.Placement;
+import java.util.BitSet;
+
+/** Advances the safe point in two steps: a fence is raised, and becomes safe once the whole hash space is clean at it. */
+final class SafePoint {
+    private static final long LONGEST_ROUND_MILLIS = 60_000;
+
+    private final long roundMillis;
+    /** The table's buckets, at the table's levels, that are clean at the fence. They never overlap. */
+    private final BitSet clean = new BitSet();
+
+    private int cleanCount;
+    private long fence;
+    private long safe;
+    private long collectable;
+    private long raisedAt;
+
+    SafePoint(Layout layout, Settings settings) {
+        fence = layout.fence();
+        safe = layout.safePoint();
+        // A round costs every bucket a log entry, so it is only as frequent as the retention time makes worthwhile.
+        long eighth = layout.parameters().getRetentionMillis() / 8;
+        roundMillis = Math.max(settings.get(Setting.FENCE_MILLIS), Math.min(eighth, LONGEST_ROUND_MILLIS));
+    }
+
+    void hearCollectable(long timestamp) {
+        if (timestamp != 0) {
+            collectable = timestamp;
+        }
+    }
+
+    /** A fact from a deeper level than the table's speaks for only a part of the entry's range. */
+    void hear(GroupFact fact, Placement placement) {
+        if (fact.getClean() >= fence && fact.getLevel() <= placement.getLevel()) {
+            mark(fact.getGroup());
+        }
+    }
+
+    void inherit(int parent, int child) {
+        if (clean.get(parent)) {
+            mark(child);
+        }
+    }
+
+    private void mark(int bucket) {
+        if (!clean.get(bucket)) {
+            clean.set(bucket);
+            cleanCount++;
+        }
+    }
+
+    void advance(int bucketCount, long now) {
+        if (cleanCount == bucketCount) {
+            safe = fence;
+        }
+        if (safe == fence && collectable > fence && now - raisedAt >= roundMillis) {
+            fence = collectable;
+            raisedAt = now;
+            clean.clear();
+            cleanCount = 0;
+        }
+    }
+
+    long fence() {
+        return fence;
+    }
+
+    long safe() {
+        return safe;
+    }
+}

@@ -1,0 +1,90 @@
+package io.lhstore.core.control;
+
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.Placement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Chooses the hosts of the control group and of the oracle. */
+final class SystemGroups {
+    private static final int LARGE = 5;
+    private static final int SMALL = 3;
+
+    private final Plan plan;
+    private final Roster roster;
+
+    SystemGroups(Plan plan, Roster roster) {
+        this.plan = plan;
+        this.roster = roster;
+    }
+
+    static boolean mayHost(Host host) {
+        return !host.retired() && host.member.getRole() != Member.Role.RELAY;
+    }
+
+    private static boolean dedicated(Host host) {
+        return host.member.getRole() == Member.Role.CONTROL;
+    }
+
+    /** Silent nodes count towards the size: a failure never shrinks a group. */
+    static List<Host> choose(List<Host> all, List<Host> fixed, List<Host> current) {
+        List<Host> candidates =
+                new ArrayList<>(all.stream().filter(SystemGroups::mayHost).toList());
+        long dedicated = candidates.stream().filter(SystemGroups::dedicated).count();
+        long available = dedicated >= SMALL ? dedicated : candidates.size();
+        long size = available >= LARGE ? LARGE : Math.min(SMALL, available);
+        List<Host> chosen = new ArrayList<>(fixed);
+        candidates.removeIf(host -> fixed.contains(host) || !(current.contains(host) || (host.live && !host.diskFull)));
+        Comparator<Host> preference = Comparator.comparing((Host host) -> host.lost)
+                .thenComparing(host -> !dedicated(host))
+                .thenComparingLong(host -> count(chosen, host::sharesMachine))
+                .thenComparingLong(host -> count(chosen, host::sharesZone))
+                .thenComparing(host -> !current.contains(host))
+                .thenComparing(host -> !host.live)
+                .thenComparingInt(host -> current.indexOf(host));
+        while (chosen.size() < size && !candidates.isEmpty()) {
+            Host best = Collections.min(candidates, preference);
+            candidates.remove(best);
+            chosen.add(best);
+        }
+        return chosen;
+    }
+
+    private static long count(List<Host> hosts, Predicate<Host> test) {
+        return hosts.stream().filter(test).count();
+    }
+
+    void order() {
+        order(Groups.CONTROL, Groups.ORACLE);
+        order(Groups.ORACLE, Groups.CONTROL);
+    }
+
+    private void order(int group, int otherGroup) {
+        Placement placement = plan.get(group);
+        List<Host> current = plan.hosts(placement);
+        // A newcomer that has gone silent gets no grace period, since it may hold nothing.
+        List<Host> holders = roster.get(placement.getReplicasList());
+        List<Host> sound = Stream.concat(current.stream().filter(host -> host.live), holders.stream())
+                .distinct()
+                .filter(host -> current.contains(host) || !current.stream().allMatch(other -> other.live))
+                .toList();
+        List<Host> chosen = choose(roster.all(), List.of(), sound);
+        boolean same = chosen.size() == current.size() && current.containsAll(chosen);
+        boolean handoverStuck = placement.getTargetCount() > 0 && !current.getFirst().live;
+        if ((same && !handoverStuck) || chosen.size() < Math.min(SMALL, current.size())) {
+            return;
+        }
+        Host otherLeader = plan.hosts(plan.get(otherGroup)).getFirst();
+        chosen.sort(Comparator.comparing((Host host) -> !host.live)
+                .thenComparing(host -> !host.equals(current.getFirst()))
+                .thenComparing(host -> host.equals(otherLeader)));
+        if (!chosen.equals(current)) {
+            plan.move(placement, chosen);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package io.lhstore.protocol;
+
+import io.lhstore.protocol.wire.Placement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * The table's placements, packed into arrays: about 29 bytes for a bucket with three replicas, where the message takes
+ * five times that. Every node and every client holds all of them.
+ */
+final class Placements {
+    private static final int PAGE = 128;
+
+    private static final class Page {
+        /** 0 where there is no entry. */
+        final long[] versions = new long[PAGE];
+
+        final long[] configIndexes = new long[PAGE];
+        final byte[] levels = new byte[PAGE];
+        final int[] replicas;
+
+        Page(int width) {
+            replicas = new int[PAGE * width];
+        }
+    }
+
+    private final int width;
+    private final List<Page> pages = new ArrayList<>();
+    /** For each page, so that a delta skips the pages that have not changed. */
+    private long[] newestVersions = new long[0];
+    /** The few entries that do not fit the arrays: the system groups, and buckets that are moving or splitting. */
+    private final Map<Integer, Placement> unpacked = new HashMap<>();
+
+    private int slots;
+
+    Placements(int replicas) {
+        width = Math.max(1, replicas);
+    }
+
+    int groupLimit() {
+        return slots + Groups.ORACLE;
+    }
+
+    boolean contains(int group) {
+        int slot = group - Groups.ORACLE;
+        return slot >= 0 && slot < slots && pages.get(slot / PAGE).versions[slot % PAGE] != 0;
+    }
+
+    void put(Placement placement) {
+        int slot = placement.getGroup() - Groups.ORACLE;
+        while (pages.size() <= slot / PAGE) {
+            pages.add(new Page(width));
+        }
+        if (newestVersions.length < pages.size()) {
+            newestVersions = Arrays.copyOf(newestVersions, 2 * pages.size());
+        }
+        slots = Math.max(slots, slot + 1);
+        long version = Math.max(1, placement.getVersion());
+        newestVersions[slot / PAGE] = Math.max(newestVersions[slot / PAGE], version);
+        Page page = pages.get(slot / PAGE);
+        int at = slot % PAGE;
+        page.versions[at] = version;
+        if (placement.getSplit() || placement.getTargetCount() > 0 || placement.getReplicasCount() != width) {
+            unpacked.put(placement.getGroup(), placement);
+            page.replicas[at * width] = 0;
+            return;
+        }
+        unpacked.remove(placement.getGroup());
+        page.configIndexes[at] = placement.getConfigIndex();
+        page.levels[at] = (byte) placement.getLevel();
+        for (int i = 0; i < width; i++) {
+            page.replicas[at * width + i] = placement.getReplicas(i);
+        }
+    }
+
+    /** The group must have an entry. */
+    Placement get(int group) {
+        int slot = group - Groups.ORACLE;
+        Page page = pages.get(slot / PAGE);
+        int at = slot % PAGE;
+        if (page.replicas[at * width] == 0) {
+            return Objects.requireNonNull(unpacked.get(group));
+        }
+        Placement.Builder placement = Placement.newBuilder()
+                .setGroup(group)
+                .setVersion(page.versions[at])
+                .setConfigIndex(page.configIndexes[at])
+                .setLevel(page.levels[at]);
+        for (int i = 0; i < width; i++) {
+            placement.addReplicas(page.replicas[at * width + i]);
+        }
+        return placement.build();
+    }
+
+    /** The group must have an entry. Requests are routed with this, so it builds no message. */
+    List<Integer> replicas(int group) {
+        int slot = group - Groups.ORACLE;
+        int[] packed = pages.get(slot / PAGE).replicas;
+        int from = slot % PAGE * width;
+        if (packed[from] == 0) {
+            return get(group).getReplicasList();
+        }
+        Integer[] replicas = new Integer[width];
+        for (int i = 0; i < width; i++) {
+            replicas[i] = packed[from + i];
+        }
+        return Arrays.asList(replicas);
+    }
+
+    void forEachNewerThan(long version, Consumer<Placement> action) {
+        for (int number = 0; number < pages.size(); number++) {
+            if (newestVersions[number] > version) {
+                long[] versions = pages.get(number).versions;
+                for (int at = 0; at < PAGE; at++) {
+                    if (versions[at] > version) {
+                        action.accept(get(number * PAGE + at + Groups.ORACLE));
+                    }
+                }
+            }
+        }
+    }
+}
