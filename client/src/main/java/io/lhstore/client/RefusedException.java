@@ -1,0 +1,10 @@
+package io.lhstore.client;
+
+/** A node refused the request as invalid or not allowed. Trying again will not help. */
+public final class RefusedException extends StoreException {
+    private static final long serialVersionUID = 1;
+
+    public RefusedException(String message) {
+        super(message, null);
+    }
+}

@@ -1,0 +1,41 @@
+package io.lhstore.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The store as it was at one timestamp: exactly the transactions that committed below it. Any number of threads may
+ * read it. Close it, since it keeps old versions from being cleaned up.
+ *
+ * <p>Reads throw {@link UnavailableException} at their deadline, and {@link SnapshotTooOldException} if the versions
+ * are gone.
+ */
+public interface Snapshot extends AutoCloseable {
+    long timestamp();
+
+    Optional<byte[]> get(Key key);
+
+    /** Reads the keys in parallel. Absent keys are left out; the others keep their order. */
+    Map<Key, byte[]> getAll(Collection<Key> keys);
+
+    /**
+     * The row's columns that start with the prefix, in unsigned byte order. Pages are fetched as the stream is
+     * consumed, which must happen before this snapshot closes.
+     */
+    Stream<Entry> list(byte[] row, byte[] columnPrefix);
+
+    /** As {@link #list(byte[], byte[])}, from UTF-8. */
+    default Stream<Entry> list(String row, String columnPrefix) {
+        return list(row.getBytes(UTF_8), columnPrefix.getBytes(UTF_8));
+    }
+
+    /** Every key once, fetched as for {@link #list}. Rows come in hash order, each with its columns in order. */
+    Stream<Entry> scan();
+
+    @Override
+    void close();
+}

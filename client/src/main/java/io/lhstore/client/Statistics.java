@@ -1,0 +1,27 @@
+package io.lhstore.client;
+
+/**
+ * What one store has seen since it was made.
+ *
+ * @param image the number of buckets that it believes the file has
+ * @param requests requests sent, repeats included
+ * @param frames the frames that carried them
+ * @param forwardsOne answers that came after exactly one forward
+ * @param forwardsTwo answers that came after two
+ * @param refusedThird requests sent back because they would have needed a third
+ * @param adjustments how often the image grew
+ * @param retries requests sent again
+ * @param conflicts attempts at a commit that met another transaction
+ * @param turns turns granted on contended keys
+ */
+public record Statistics(
+        int image,
+        long requests,
+        long frames,
+        long forwardsOne,
+        long forwardsTwo,
+        long refusedThird,
+        long adjustments,
+        long retries,
+        long conflicts,
+        long turns) {}

@@ -1,0 +1,199 @@
+package io.lhstore.client;
+
+import io.lhstore.client.admin.Admin;
+import io.lhstore.client.driver.BlockingTransaction;
+import io.lhstore.client.driver.Driver;
+import io.lhstore.client.driver.Threads;
+import io.lhstore.client.engine.Engine;
+import io.lhstore.client.engine.Options;
+import io.lhstore.client.net.Address;
+import io.lhstore.client.net.Tls;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client of one cluster, with its own image of the file. It is thread-safe, and batches better the more threads
+ * share it. Calls block until their deadline at most, and are cheap on virtual threads. An interrupt does not cut a
+ * call short, and stays set.
+ *
+ * <pre>{@code
+ * try (Store store = Store.connect("127.0.0.1:7400")) {
+ *     store.transact(tx -> {
+ *         tx.put(Key.of(url, "page"), body);
+ *         return null;
+ *     });
+ * }
+ * }</pre>
+ */
+public final class Store implements AutoCloseable {
+    private final Driver driver;
+    private final Executor executor;
+
+    private Store(Driver driver, Executor executor) {
+        this.driver = driver;
+        this.executor = executor;
+    }
+
+    /**
+     * A store with the default settings. Connections are made when they are first needed.
+     *
+     * @param addresses one or more nodes as {@code HOST:PORT}, with commas between them; it finds the others itself
+     */
+    public static Store connect(String addresses) {
+        return builder().addresses(addresses).connect();
+    }
+
+    public static Builder builder() {
+        return new Builder();
+    }
+
+    /**
+     * Runs the function in a transaction and commits it. After a conflict it runs the function again on a new snapshot,
+     * until the timeout has passed, so the function should have no other effects. It is never rerun if it may have
+     * committed. If the function throws, nothing is written. If it commits or rolls back by itself, that stands.
+     *
+     * @return what the function returned in the run that committed
+     */
+    public <T extends @Nullable Object> T transact(Function<? super Transaction, ? extends T> function) {
+        return BlockingTransaction.transact(driver, function);
+    }
+
+    /** Runs {@link #transact} on the store's {@linkplain Builder#executor executor}. */
+    public <T extends @Nullable Object> CompletableFuture<T> transactAsync(
+            Function<? super Transaction, ? extends T> function) {
+        return CompletableFuture.supplyAsync(() -> transact(function), executor);
+    }
+
+    /** A transaction on the newest snapshot, for a caller that commits it and handles conflicts itself. */
+    public Transaction begin() {
+        return BlockingTransaction.begin(driver);
+    }
+
+    /** The newest snapshot: it holds every commit that was acknowledged before this call. */
+    public Snapshot snapshot() {
+        return begin();
+    }
+
+    /**
+     * An earlier snapshot.
+     *
+     * @throws IllegalArgumentException if the timestamp is in the future
+     */
+    public Snapshot snapshotAt(long timestamp) {
+        return BlockingTransaction.at(driver, timestamp);
+    }
+
+    /**
+     * Settles a commit whose outcome was unknown. If it has not committed by now, it never will.
+     *
+     * @param handle from {@link CommitUnknownException#handle}
+     * @throws SnapshotTooOldException if it is past the retention time, and its record has been cleaned up
+     */
+    public Outcome outcome(String handle) {
+        return driver.await(engine -> engine.outcome(handle));
+    }
+
+    /** A timestamp above all that the cluster had issued before this call. */
+    public long timestamp() {
+        return driver.await(Engine::timestamp);
+    }
+
+    /** {@link #timestamp}, without blocking. Dependent stages run on a network thread, and must not block. */
+    public CompletableFuture<Long> timestampAsync() {
+        return driver.submit(Engine::timestamp);
+    }
+
+    /** Also works once the store is closed. */
+    public Statistics statistics() {
+        return driver.statistics();
+    }
+
+    /** Administration, over this store's connections. */
+    public Admin admin() {
+        return new Admin(driver);
+    }
+
+    /** Fails the calls in progress, except commits that are being decided, and waits until their locks are cleared. */
+    @Override
+    public void close() {
+        driver.close();
+    }
+
+    /** The settings of a store. */
+    public static final class Builder {
+        private List<Address> addresses = Address.parseList("127.0.0.1:7400");
+        private long timeoutMillis = Options.DEFAULT.timeoutMillis();
+        private boolean hints = Options.DEFAULT.hints();
+        private boolean frozenImage = Options.DEFAULT.frozenImage();
+        private boolean turns = Options.DEFAULT.turns();
+        private int maxTransactions = Options.DEFAULT.maxTransactions();
+        private @Nullable Tls tls;
+        private Executor executor = Threads.BLOCKING;
+
+        private Builder() {}
+
+        /** As for {@link Store#connect}. The default is {@code 127.0.0.1:7400}. */
+        public Builder addresses(String addresses) {
+            this.addresses = Address.parseList(addresses);
+            return this;
+        }
+
+        /** The deadline of each call, and how long {@link Store#transact} keeps rerunning. The default is 30 s. */
+        public Builder timeout(Duration timeout) {
+            if (timeout.compareTo(Duration.ofMillis(1)) < 0 || timeout.compareTo(Duration.ofDays(365)) > 0) {
+                throw new IllegalArgumentException("the timeout must be between a millisecond and a year");
+            }
+            this.timeoutMillis = timeout.toMillis();
+            return this;
+        }
+
+        /** Uses mutual TLS, with the client or admin folder that {@code lhstore certs} made. */
+        public Builder tls(Path folder) {
+            this.tls = Tls.load(folder);
+            return this;
+        }
+
+        /** How many calls of {@link Store#transact} may be in progress; more wait their turn. The default is 4,096. */
+        public Builder maxTransactions(int maxTransactions) {
+            if (maxTransactions < 1) {
+                throw new IllegalArgumentException("maxTransactions must be at least 1");
+            }
+            this.maxTransactions = maxTransactions;
+            return this;
+        }
+
+        /** Runs {@link Store#transactAsync}. The default is virtual threads, or a shared pool before Java 21. */
+        public Builder executor(Executor executor) {
+            this.executor = executor;
+            return this;
+        }
+
+        /** For experiments: without hints, the image grows only by the LH* paper's adjustment after a forward. */
+        public Builder hints(boolean hints) {
+            this.hints = hints;
+            return this;
+        }
+
+        /** For experiments: the image stays as the first answer gives it, or at one bucket without hints. */
+        public Builder frozenImage(boolean frozenImage) {
+            this.frozenImage = frozenImage;
+            return this;
+        }
+
+        /** For experiments: without turns, a transaction backs off at random after a conflict. */
+        public Builder turns(boolean turns) {
+            this.turns = turns;
+            return this;
+        }
+
+        public Store connect() {
+            Options options = new Options(timeoutMillis, hints, frozenImage, turns, maxTransactions);
+            return new Store(new Driver(addresses, tls, options), executor);
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package io.lhstore.client;
+
+/**
+ * A snapshot, and writes that commit together or not at all. Its reads see its own writes. Of two concurrent
+ * transactions that write one key, at most one commits; keys that are only read are not checked. One thread at a time
+ * may write.
+ */
+public interface Transaction extends Snapshot {
+    /**
+     * Buffers a copy of the value.
+     *
+     * @throws LimitExceededException if the value, or the transaction with it, is too large
+     */
+    void put(Key key, byte[] value);
+
+    void delete(Key key);
+
+    /**
+     * Makes the writes durable and visible, and ends the transaction whether it succeeds or not. Every error but
+     * {@link CommitUnknownException} means that it did not and will not commit.
+     *
+     * @return the commit timestamp: the writes are in every snapshot above it. With no writes, {@link #timestamp}.
+     */
+    long commit();
+
+    /** What {@link #commit} returned, also when {@link Store#transact} called it. */
+    long commitTimestamp();
+
+    /** Drops the writes. Does nothing if the transaction has ended. */
+    void rollback();
+
+    /** The same as {@link #rollback}. */
+    @Override
+    void close();
+}

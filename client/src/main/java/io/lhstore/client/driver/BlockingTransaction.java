@@ -1,0 +1,207 @@
+package io.lhstore.client.driver;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.client.ConflictException;
+import io.lhstore.client.Entry;
+import io.lhstore.client.Key;
+import io.lhstore.client.Snapshot;
+import io.lhstore.client.SnapshotTooOldException;
+import io.lhstore.client.Transaction;
+import io.lhstore.client.engine.Txn;
+import io.lhstore.client.engine.Writes;
+import io.lhstore.client.testing.Crashes;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Txn} as its caller sees it. Writes are buffered on the caller's thread, and reads look there first. */
+public final class BlockingTransaction implements Transaction {
+    private static final List<ByteString> FIRST_BYTES = IntStream.range(0, 256)
+            .mapToObj(first -> ByteString.copyFrom(new byte[] {(byte) first}))
+            .toList();
+
+    private final Driver driver;
+    private final Txn txn;
+    private final Writes writes = new Writes();
+    private volatile long start;
+    private volatile long committed;
+    private volatile boolean ended;
+
+    private BlockingTransaction(Driver driver, Txn txn) {
+        this.driver = driver;
+        this.txn = txn;
+    }
+
+    /** The start is taken now: the caller may do other things before its first read, and expects not to see them. */
+    public static Transaction begin(Driver driver) {
+        BlockingTransaction transaction =
+                new BlockingTransaction(driver, driver.engine().begin());
+        transaction.timestamp();
+        return transaction;
+    }
+
+    public static Snapshot at(Driver driver, long timestamp) {
+        return new BlockingTransaction(driver, driver.await(engine -> engine.snapshotAt(timestamp)));
+    }
+
+    public static <T extends @Nullable Object> T transact(
+            Driver driver, Function<? super Transaction, ? extends T> function) {
+        Txn next = driver.engine().beginRerunnable();
+        while (true) {
+            Txn txn = next;
+            BlockingTransaction attempt = new BlockingTransaction(driver, txn);
+            boolean passedOn = false;
+            try {
+                T result = function.apply(attempt);
+                if (!attempt.ended) {
+                    attempt.commit();
+                }
+                return result;
+            } catch (ConflictException | SnapshotTooOldException e) {
+                attempt.ended = true;
+                next = driver.await(engine -> txn.rerun(e));
+                passedOn = true;
+            } finally {
+                attempt.ended = true;
+                if (!passedOn && attempt.committed == 0) {
+                    driver.post(engine -> txn.close());
+                }
+            }
+        }
+    }
+
+    @Override
+    public long timestamp() {
+        if (start == 0) {
+            start = driver.await(engine -> txn.start());
+        }
+        return start;
+    }
+
+    @Override
+    public Optional<byte[]> get(Key key) {
+        return Optional.ofNullable(getAll(List.of(key)).get(key));
+    }
+
+    @Override
+    public Map<Key, byte[]> getAll(Collection<Key> keys) {
+        checkOpen();
+        Map<ByteString, Optional<ByteString>> own = writes.view();
+        List<Key> wanted = List.copyOf(keys);
+        List<ByteString> unwritten = new ArrayList<>(wanted.size());
+        for (Key key : wanted) {
+            if (!own.containsKey(key.encoded())) {
+                unwritten.add(key.encoded());
+            }
+        }
+        List<Optional<ByteString>> stored =
+                unwritten.isEmpty() ? List.of() : driver.await(engine -> txn.get(unwritten));
+        Map<Key, byte[]> found = new LinkedHashMap<>();
+        int read = 0;
+        for (Key key : wanted) {
+            Optional<ByteString> value = own.containsKey(key.encoded()) ? own.get(key.encoded()) : stored.get(read++);
+            Objects.requireNonNull(value).ifPresent(bytes -> found.put(key, bytes.toByteArray()));
+        }
+        return found;
+    }
+
+    @Override
+    public Stream<Entry> list(byte[] row, byte[] columnPrefix) {
+        ByteString prefix = Key.of(row, columnPrefix).encoded();
+        return stream(prefix, List.of(prefix));
+    }
+
+    @Override
+    public Stream<Entry> scan() {
+        return stream(ByteString.EMPTY, FIRST_BYTES);
+    }
+
+    /** Own writes are copied, so the stream does not change if the caller writes while reading it. */
+    private Stream<Entry> stream(ByteString common, List<ByteString> prefixes) {
+        checkOpen();
+        List<Map.Entry<ByteString, Optional<ByteString>>> own = new ArrayList<>();
+        for (Map.Entry<ByteString, Optional<ByteString>> write :
+                writes.view().tailMap(common, true).entrySet()) {
+            if (!write.getKey().startsWith(common)) {
+                break;
+            }
+            own.add(Map.entry(write.getKey(), write.getValue()));
+        }
+        Listing.Pages pages = (prefix, from, limit) -> {
+            checkOpen();
+            return driver.submit(engine -> txn.scan(prefix, from, limit));
+        };
+        return StreamSupport.stream(new Listing(pages, prefixes, own), false);
+    }
+
+    @Override
+    public void put(Key key, byte[] value) {
+        checkOpen();
+        writes.put(key.encoded(), ByteString.copyFrom(value));
+    }
+
+    @Override
+    public void delete(Key key) {
+        checkOpen();
+        writes.delete(key.encoded());
+    }
+
+    @Override
+    public long commit() {
+        committed = end(() -> txn.commit(writes));
+        return committed;
+    }
+
+    /** See {@link Crashes#dieAt}. */
+    public String dieAt(Crashes.Stage stage) {
+        if (writes.view().isEmpty()) {
+            throw new IllegalArgumentException("a transaction with no writes has no commit to die in");
+        }
+        return end(() ->
+                txn.dieAt(writes, stage).thenApply(timestamp -> txn.handle().orElseThrow()));
+    }
+
+    private <T> T end(Supplier<CompletableFuture<T>> commit) {
+        checkOpen();
+        ended = true;
+        return driver.await(engine -> commit.get());
+    }
+
+    @Override
+    public long commitTimestamp() {
+        if (committed == 0) {
+            throw new IllegalStateException("the transaction has not committed");
+        }
+        return committed;
+    }
+
+    @Override
+    public void rollback() {
+        if (!ended) {
+            ended = true;
+            driver.post(engine -> txn.close());
+        }
+    }
+
+    @Override
+    public void close() {
+        rollback();
+    }
+
+    private void checkOpen() {
+        if (ended) {
+            throw new IllegalStateException("the transaction or snapshot has ended");
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package io.lhstore.client.driver;
+
+import io.lhstore.client.engine.Engine;
+import io.lhstore.client.net.Address;
+import io.lhstore.client.net.Tls;
+import io.lhstore.client.net.Transport;
+import io.lhstore.protocol.wire.Frame;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An engine's sockets, opened on first use. Everything here runs on the engine's event loop. */
+final class Connections implements io.lhstore.client.engine.Transport {
+    private final EventLoop loop;
+    private final @Nullable Tls tls;
+    /** Queues an event for the engine, which must not be entered while it is sending. */
+    private final Consumer<Consumer<Engine>> events;
+
+    private final Map<String, Connection> open = new HashMap<>();
+
+    Connections(EventLoop loop, @Nullable Tls tls, Consumer<Consumer<Engine>> events) {
+        this.loop = loop;
+        this.tls = tls;
+        this.events = events;
+    }
+
+    @Override
+    public void send(String address, Frame frame) {
+        Connection connection = open.get(address);
+        if (connection == null) {
+            connection = new Connection(address);
+            open.put(address, connection);
+            connection.connect();
+        }
+        connection.send(frame);
+    }
+
+    @Override
+    public void close(String address) {
+        Connection connection = open.remove(address);
+        if (connection != null) {
+            connection.close();
+        }
+    }
+
+    private final class Connection extends SimpleChannelInboundHandler<Frame> {
+        private final String address;
+        private final List<Frame> untilConnected = new ArrayList<>();
+        private @Nullable ChannelFuture connecting;
+        private boolean connected;
+
+        Connection(String address) {
+            super(Frame.class, false);
+            this.address = address;
+        }
+
+        void connect() {
+            connecting = Transport.connect(loop, Address.parse(address), tls, this);
+            connecting.addListener(attempt -> {
+                if (attempt.isSuccess()) {
+                    connected = true;
+                    untilConnected.forEach(this::send);
+                    untilConnected.clear();
+                } else {
+                    broke(attempt.cause());
+                }
+            });
+        }
+
+        void send(Frame frame) {
+            if (connected && connecting != null) {
+                var unused = connecting
+                        .channel()
+                        .writeAndFlush(frame, connecting.channel().voidPromise());
+            } else {
+                untilConnected.add(frame);
+            }
+        }
+
+        void close() {
+            if (connecting != null) {
+                var unused = connecting.channel().close();
+            }
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+            events.accept(engine -> engine.receive(address, frame));
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            broke("the connection was closed");
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+            broke(failure instanceof DecoderException && failure.getCause() != null ? failure.getCause() : failure);
+        }
+
+        private void broke(Throwable failure) {
+            broke(Objects.requireNonNullElse(
+                    failure.getMessage(), failure.getClass().getSimpleName()));
+        }
+
+        private void broke(String reason) {
+            if (open.remove(address, this)) {
+                events.accept(engine -> engine.disconnected(address, reason));
+                close();
+            }
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package io.lhstore.client.driver;
+
+import io.lhstore.client.Statistics;
+import io.lhstore.client.engine.Engine;
+import io.lhstore.client.engine.Options;
+import io.lhstore.client.net.Address;
+import io.lhstore.client.net.Tls;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Gives an engine its thread and its clock. Any thread queues events; a step runs all of them and flushes once. */
+public final class Driver {
+    private static final int EVENTS_PER_STEP = 4096;
+
+    private final EventLoop loop = Threads.LOOPS.next();
+    private final long origin = System.nanoTime();
+    private final Queue<Consumer<Engine>> events = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean stepQueued = new AtomicBoolean();
+    private final List<String> addresses;
+    private final Options options;
+    private final Engine engine;
+    private volatile boolean closed;
+    private @Nullable ScheduledFuture<?> alarm;
+    private long alarmAt = Long.MAX_VALUE;
+
+    public Driver(List<Address> addresses, @Nullable Tls tls, Options options) {
+        this.addresses = addresses.stream().map(Address::toString).toList();
+        this.options = options;
+        this.engine = new Engine(
+                this.addresses,
+                options,
+                ThreadLocalRandom.current().nextLong(),
+                new Connections(loop, tls, this::post));
+    }
+
+    /** The addresses that the user gave. */
+    public List<String> addresses() {
+        return addresses;
+    }
+
+    public long timeoutMillis() {
+        return options.timeoutMillis();
+    }
+
+    /** Only for the methods that any thread may call. */
+    Engine engine() {
+        return engine;
+    }
+
+    public <T> T await(Function<Engine, CompletableFuture<T>> call) {
+        return join(submit(call));
+    }
+
+    /** Starts the call on the engine's thread. */
+    public <T> CompletableFuture<T> submit(Function<Engine, CompletableFuture<T>> call) {
+        if (closed) {
+            throw new IllegalStateException("the store is closed");
+        }
+        return submitAnyway(call);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private <T> CompletableFuture<T> submitAnyway(Function<Engine, CompletableFuture<T>> call) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        post(engine -> {
+            try {
+                call.apply(engine).whenComplete((value, failure) -> {
+                    if (failure == null) {
+                        result.complete(value);
+                    } else {
+                        result.completeExceptionally(failure);
+                    }
+                });
+            } catch (RuntimeException e) {
+                result.completeExceptionally(e);
+            }
+        });
+        return result;
+    }
+
+    /** Waits for the result. An error is thrown as itself, with the waiter's stack in place of the event loop's. */
+    public static <T> T join(CompletableFuture<T> result) {
+        try {
+            return result.join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof RuntimeException failure) {
+                failure.fillInStackTrace();
+                throw failure;
+            }
+            throw e;
+        }
+    }
+
+    public Statistics statistics() {
+        return join(submitAnyway(engine -> CompletableFuture.completedFuture(engine.statistics())));
+    }
+
+    public void close() {
+        closed = true;
+        join(submitAnyway(Engine::close));
+    }
+
+    void post(Consumer<Engine> event) {
+        events.add(event);
+        queueStep();
+    }
+
+    private void queueStep() {
+        if (!stepQueued.get() && stepQueued.compareAndSet(false, true)) {
+            loop.execute(this::step);
+        }
+    }
+
+    private void step() {
+        try {
+            engine.tick(now());
+            Consumer<Engine> event;
+            for (int i = 0; i < EVENTS_PER_STEP && (event = events.poll()) != null; i++) {
+                event.accept(engine);
+            }
+            engine.flush();
+        } finally {
+            setAlarm();
+            stepQueued.set(false);
+            if (!events.isEmpty()) {
+                queueStep();
+            }
+        }
+    }
+
+    private void setAlarm() {
+        long next = engine.nextTick();
+        if (next >= alarmAt) {
+            return;
+        }
+        if (alarm != null) {
+            alarm.cancel(false);
+        }
+        alarmAt = next;
+        alarm = loop.schedule(this::ring, next - now(), TimeUnit.MILLISECONDS);
+    }
+
+    private void ring() {
+        alarm = null;
+        alarmAt = Long.MAX_VALUE;
+        queueStep();
+    }
+
+    private long now() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - origin);
+    }
+}

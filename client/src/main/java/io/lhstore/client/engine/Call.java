@@ -1,0 +1,60 @@
+package io.lhstore.client.engine;
+
+import io.lhstore.client.StoreException;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A request that is sent, and sent again, until it has a final answer or its deadline passes. */
+final class Call {
+    final Request.Builder request;
+    final long deadline;
+    final Consumer<Response> answered;
+    final Consumer<StoreException> failed;
+    /** The only node that will do. Otherwise the request's key or operation picks one. */
+    @Nullable
+    Peer addressee;
+    /** Where it was last sent; null while it backs off. */
+    @Nullable
+    Peer peer;
+
+    long sentAt;
+    int bytes;
+    int retries;
+    /** How many nodes have been no help, which picks the next one to try. */
+    int rotation;
+    /** What a node last gave as its reason. */
+    String detail = "";
+    /** The last failure to reach a node. */
+    String trouble = "";
+
+    Call(Request.Builder request, long deadline, Consumer<Response> answered, Consumer<StoreException> failed) {
+        this.request = request;
+        this.deadline = deadline;
+        this.answered = answered;
+        this.failed = failed;
+    }
+
+    boolean isKeyed() {
+        return addressee == null && !request.getKey().isEmpty();
+    }
+
+    /** Whether it ends a transaction, or confirms that one has ended. A store that closes waits for these. */
+    boolean isFinishing() {
+        return request.hasCommit()
+                || request.hasRollback()
+                || request.getOperationCase() == Request.OperationCase.OPERATION_NOT_SET;
+    }
+
+    /** Why there has been no answer. A node's own explanation says more than a broken connection does. */
+    String explanation() {
+        if (!detail.isEmpty()) {
+            return detail;
+        }
+        if (!trouble.isEmpty()) {
+            return trouble;
+        }
+        return peer == null ? "no node answered" : peer.address + ": no answer";
+    }
+}

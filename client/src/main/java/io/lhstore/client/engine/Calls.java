@@ -1,0 +1,271 @@
+package io.lhstore.client.engine;
+
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.StoreException;
+import io.lhstore.client.UnavailableException;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls in progress: matches answers, fails over, backs off and enforces deadlines. A call keeps its id when it is
+ * resent, so the first final answer to any copy ends it.
+ */
+final class Calls {
+    private static final int SWEEP_MILLIS = 25;
+    /** A sweep that comes this late shows that this process was paused. */
+    private static final int PAUSE_MILLIS = 150;
+    /** A node that held a request this long has done the backing off. */
+    private static final int HELD_MILLIS = 300;
+    /** A live node answers within about a second, if only with RETRY. After this, the request was lost on the way. */
+    private static final int LOST_MILLIS = 2500;
+
+    private static final int GOODBYE_MILLIS = 1000;
+
+    private final Timers timers;
+    private final Peers peers;
+    private final Router router;
+    private final Backoff backoff;
+    private final Tally tally;
+    private final TableFetcher tables;
+    private final Map<Long, Call> pending = new LinkedHashMap<>();
+    private final Timers.Chore sweeper;
+    private long sweptAt;
+    private long nextId = Peers.FIRST_CALL_ID;
+    private long cluster;
+    private @Nullable CompletableFuture<Void> closed;
+
+    Calls(Timers timers, Peers peers, Router router, Backoff backoff, Tally tally) {
+        this.timers = timers;
+        this.peers = peers;
+        this.router = router;
+        this.backoff = backoff;
+        this.tally = tally;
+        this.sweeper = timers.chore(SWEEP_MILLIS, this::sweep);
+        this.tables = new TableFetcher(timers, router, this::start);
+    }
+
+    Call start(Request.Builder request, long deadline, Consumer<Response> answered, Consumer<StoreException> failed) {
+        Call call = new Call(request, deadline, answered, failed);
+        start(call);
+        return call;
+    }
+
+    void start(Call call) {
+        if (closed != null && (closed.isDone() || !call.isFinishing())) {
+            call.failed.accept(closedError());
+            return;
+        }
+        if (call.addressee == null && router.tableVersion() == 0) {
+            tables.fetchSoon();
+        }
+        if (pending.isEmpty()) {
+            sweptAt = timers.now();
+            sweeper.wake();
+        }
+        call.request.setId(nextId++);
+        pending.put(call.request.getId(), call);
+        send(call, router.choose(call));
+    }
+
+    /** Sends a request once and asks for no answer. */
+    void post(Request.Builder request, boolean urgent) {
+        Call call = new Call(request, timers.now() + GOODBYE_MILLIS, response -> {}, failure -> {});
+        if (closed != null) {
+            start(call);
+            return;
+        }
+        Peer peer = router.choose(call);
+        peer.unconfirmed = true;
+        if (urgent) {
+            peers.send(peer, request.build());
+        } else {
+            peers.sendSoon(peer, request.build());
+        }
+    }
+
+    /** Returns false if the call had already ended. What was sent may still take effect. */
+    boolean cancel(Call call) {
+        detach(call);
+        return pending.remove(call.request.getId()) != null;
+    }
+
+    private void send(Call call, Peer peer) {
+        Request request = call.request.build();
+        call.peer = peer;
+        call.sentAt = timers.now();
+        call.bytes = request.getSerializedSize();
+        peer.waitingBytes += call.bytes;
+        if (peer.waiting++ == 0) {
+            peer.quietSince = timers.now();
+        }
+        peers.send(peer, request);
+    }
+
+    private static void detach(Call call) {
+        if (call.peer != null) {
+            call.peer.waiting--;
+            call.peer.waitingBytes -= call.bytes;
+            call.peer = null;
+        }
+    }
+
+    void receive(Peer peer, Frame frame) {
+        if (cluster == 0) {
+            cluster = frame.getCluster();
+        }
+        if (frame.getCluster() != 0 && frame.getCluster() != cluster) {
+            disconnected(peer, "it belongs to another cluster");
+            return;
+        }
+        peers.heard(peer);
+        router.learn(peer, frame);
+        for (Response response : frame.getResponsesList()) {
+            Call call = pending.get(response.getId());
+            if (call != null) {
+                router.learn(call, frame.getFrom(), response);
+                answer(call, peer, frame.getFrom(), response);
+                if (response.getForwards() > 0 || response.getCode() == Response.Code.RETRY) {
+                    tables.misrouted();
+                }
+            }
+        }
+        tables.heardOf(frame.getTableVersion());
+    }
+
+    private void answer(Call call, Peer peer, int node, Response response) {
+        switch (response.getCode()) {
+            case OK, CONFLICT, ROLLED_BACK, UNDECIDED, TOO_OLD -> {
+                cancel(call);
+                backoff.answered();
+                call.answered.accept(response);
+            }
+            case INVALID, FORBIDDEN, UNRECOGNIZED -> fail(call, new RefusedException(reason(peer, response)));
+            case RETRY, OVERLOADED, DISK_FULL, WRONG_CLUSTER, NOT_INITIALIZED -> {
+                // An earlier copy's refusal says nothing about the copy that is under way.
+                if (call.peer == peer) {
+                    boolean fromLeader = node != 0 && response.getRoute().getLeader() == node;
+                    boolean busy = response.getCode() == Response.Code.OVERLOADED
+                            || response.getCode() == Response.Code.DISK_FULL;
+                    call.rotation += fromLeader || (busy && call.isKeyed()) ? 0 : 1;
+                    call.detail = reason(peer, response);
+                    retry(call, timers.now() - call.sentAt >= HELD_MILLIS && !busy);
+                }
+            }
+        }
+    }
+
+    private static String reason(Peer peer, Response response) {
+        return response.getDetail().isEmpty() ? peer.address + " answered " + response.getCode() : response.getDetail();
+    }
+
+    void disconnected(Peer peer, String reason) {
+        peers.disconnected(peer, reason);
+        if (peer.waiting == 0) {
+            return;
+        }
+        for (Call call : List.copyOf(pending.values())) {
+            if (call.peer == peer) {
+                leaveSuspect(call, peer, false);
+            }
+        }
+    }
+
+    private void leaveSuspect(Call call, Peer peer, boolean atOnce) {
+        call.trouble = peer.address + ": " + peer.trouble;
+        call.rotation++;
+        retry(call, atOnce);
+    }
+
+    private void retry(Call call, boolean atOnce) {
+        detach(call);
+        tally.retries++;
+        call.retries++;
+        Runnable resend = () -> {
+            if (pending.containsKey(call.request.getId())) {
+                send(call, router.choose(call));
+            }
+        };
+        if (atOnce) {
+            resend.run();
+        } else {
+            timers.after(1 + backoff.millis(call.retries), resend);
+        }
+    }
+
+    private void fail(Call call, StoreException failure) {
+        if (cancel(call)) {
+            call.failed.accept(failure);
+        }
+    }
+
+    private boolean sweep() {
+        long now = timers.now();
+        long pause = now - sweptAt >= PAUSE_MILLIS ? now - sweptAt : 0;
+        sweptAt = now;
+        peers.watchSilence(pause);
+        List<Call> expired = new ArrayList<>();
+        for (Call call : pending.values()) {
+            call.sentAt += pause;
+            if (call.deadline <= now) {
+                expired.add(call);
+            } else if (call.peer != null) {
+                checkOn(call, call.peer);
+            }
+        }
+        expired.forEach(call -> fail(call, timedOut(call)));
+        return !pending.isEmpty();
+    }
+
+    private void checkOn(Call call, Peer peer) {
+        long waited = timers.now() - call.sentAt;
+        if (peer.suspect && waited >= HELD_MILLIS && !router.choose(call).suspect) {
+            leaveSuspect(call, peer, true);
+        } else if (waited >= LOST_MILLIS) {
+            call.rotation++;
+            retry(call, true);
+        }
+    }
+
+    static UnavailableException timedOut(Call call) {
+        return new UnavailableException("timed out: " + call.explanation());
+    }
+
+    static UnavailableException closedError() {
+        return new UnavailableException("the store is closed");
+    }
+
+    void flush() {
+        peers.flush(cluster);
+        if (closed != null && !closed.isDone() && pending.isEmpty()) {
+            peers.closeAll();
+            closed.complete(null);
+        }
+    }
+
+    /** Fails reads and prewrites at once, and completes when commits and rollbacks have reached the nodes. */
+    CompletableFuture<Void> close() {
+        if (closed == null) {
+            closed = new CompletableFuture<>();
+            for (Call call : List.copyOf(pending.values())) {
+                if (!call.isFinishing()) {
+                    fail(call, closedError());
+                }
+            }
+            for (Peer peer : peers.unconfirmed()) {
+                // A connection keeps its order, so the answer to a ping confirms all that went before.
+                Call ping = new Call(Request.newBuilder(), timers.now() + GOODBYE_MILLIS, pong -> {}, failure -> {});
+                ping.addressee = peer;
+                start(ping);
+            }
+        }
+        return closed;
+    }
+}

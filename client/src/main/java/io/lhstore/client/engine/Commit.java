@@ -1,0 +1,191 @@
+package io.lhstore.client.engine;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.client.CommitUnknownException;
+import io.lhstore.client.ConflictException;
+import io.lhstore.client.Key;
+import io.lhstore.client.StoreException;
+import io.lhstore.client.testing.Crashes.Stage;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Percolator's two phases for one attempt: lock every key, take the commit timestamp, decide at the primary, and then
+ * tell the secondaries. Once the primary's commit has been sent, only the primary may say that it failed.
+ */
+final class Commit {
+    /** More secondaries than this are sent through a window, with answers, so that they can't flood a node. */
+    private static final int UNACKNOWLEDGED_KEYS = 64;
+    /** Locks that clean-up does not reach in this time are left to those who find them. */
+    private static final int CLEAN_UP_MILLIS = 3000;
+
+    private static final int CLEAN_UP_KEYS_PER_MILLI = 5;
+
+    private final Engine engine;
+    private final Turns turns;
+    private final long start;
+    private final long deadline;
+    private final @Nullable Stage death;
+    /** The primary first. */
+    private final List<Map.Entry<ByteString, Optional<ByteString>>> writes;
+
+    private final CompletableFuture<Long> result = new CompletableFuture<>();
+    private int refused = -1;
+
+    Commit(Engine engine, long start, Writes writes, Turns turns, long deadline, @Nullable Stage death) {
+        this.engine = engine;
+        this.start = start;
+        this.turns = turns;
+        this.deadline = deadline;
+        this.death = death;
+        this.writes = new ArrayList<>(writes.view().entrySet());
+        Collections.swap(this.writes, 0, choosePrimary());
+    }
+
+    /** A contended key, since the primary is unlocked first. Otherwise the shortest, since every lock names it. */
+    private int choosePrimary() {
+        int shortest = 0;
+        for (int i = 0; i < writes.size(); i++) {
+            if (turns.ticketFor(key(i)) != 0) {
+                return i;
+            }
+            if (key(i).size() < key(shortest).size()) {
+                shortest = i;
+            }
+        }
+        return shortest;
+    }
+
+    Handle handle() {
+        return new Handle(start, key(0));
+    }
+
+    /** The key whose prewrite met a conflict, if one did. */
+    @Nullable
+    ByteString contendedKey() {
+        return refused < 0 ? null : key(refused);
+    }
+
+    /** Gives the commit timestamp, or 0 after a death that came before the decision. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    CompletableFuture<Long> run() {
+        int keys = death == Stage.SOME_LOCKS ? Math.max(1, writes.size() / 2) : writes.size();
+        Batch prewrites = new Batch(engine.calls, keys, deadline, this::prewrite, this::judgePrewrite);
+        engine.renewals.start(this);
+        prewrites.run().whenComplete((locked, failure) -> {
+            if (failure != null) {
+                abort(prewrites.sent(), failure);
+            } else if (death == Stage.SOME_LOCKS || death == Stage.ALL_LOCKS) {
+                succeed(0);
+            } else {
+                engine.oracle.timestamp(deadline).whenComplete(this::decide);
+            }
+        });
+        return result;
+    }
+
+    private Request.Builder prewrite(int index) {
+        Request.Prewrite.Builder prewrite =
+                Request.Prewrite.newBuilder().setPrimary(key(0)).setTurn(turns.ticketFor(key(index)));
+        writes.get(index).getValue().ifPresent(prewrite::setValue);
+        return Engine.request(key(index), start).setPrewrite(prewrite);
+    }
+
+    private @Nullable StoreException judgePrewrite(int index, Response response) {
+        return switch (response.getCode()) {
+            case OK -> null;
+            case CONFLICT, ROLLED_BACK -> {
+                refused = index;
+                yield conflictOn(key(index));
+            }
+            default -> Engine.failure(response);
+        };
+    }
+
+    static ConflictException conflictOn(ByteString key) {
+        return new ConflictException("conflict with another transaction on " + Key.decode(key));
+    }
+
+    private void decide(Long timestamp, @Nullable Throwable failure) {
+        if (failure != null) {
+            abort(writes.size(), failure);
+            return;
+        }
+        engine.calls.start(
+                Engine.request(key(0), start)
+                        .setCommit(Request.Commit.newBuilder().setCommit(timestamp)),
+                deadline,
+                response -> {
+                    switch (response.getCode()) {
+                        case OK -> committed(timestamp);
+                        case ROLLED_BACK ->
+                            abort(writes.size(), new ConflictException("rolled back: its locks had expired"));
+                        default -> unknown(Engine.failure(response));
+                    }
+                },
+                this::unknown);
+    }
+
+    private void committed(long timestamp) {
+        if (death == null) {
+            Request.Commit secondary = Request.Commit.newBuilder()
+                    .setCommit(timestamp)
+                    .setSecondary(true)
+                    .build();
+            if (writes.size() > UNACKNOWLEDGED_KEYS) {
+                cleanUp(
+                        writes.size() - 1,
+                        i -> Engine.request(key(i + 1), start).setCommit(secondary));
+            } else {
+                for (int i = 1; i < writes.size(); i++) {
+                    boolean awaited = turns.ticketFor(key(i)) != 0;
+                    engine.calls.post(Engine.request(key(i), start).setCommit(secondary), awaited);
+                }
+            }
+        }
+        succeed(timestamp);
+    }
+
+    private void succeed(long timestamp) {
+        engine.renewals.stop(this);
+        turns.used();
+        result.complete(timestamp);
+    }
+
+    /** The primary is always rolled back, so that its marker settles any lock that a late prewrite still makes. */
+    private void abort(int sent, Throwable failure) {
+        int skipped = refused > 0 ? refused : sent;
+        cleanUp(
+                skipped < sent ? sent - 1 : sent,
+                i -> Engine.request(key(i < skipped ? i : i + 1), start)
+                        .setRollback(Request.Rollback.getDefaultInstance()));
+        fail(failure);
+    }
+
+    private void unknown(StoreException cause) {
+        fail(new CommitUnknownException(handle().text(), cause));
+    }
+
+    private void fail(Throwable failure) {
+        engine.renewals.stop(this);
+        result.completeExceptionally(failure);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void cleanUp(int count, IntFunction<Request.Builder> requests) {
+        long until = engine.timers.now() + CLEAN_UP_MILLIS + count / CLEAN_UP_KEYS_PER_MILLI;
+        new Batch(engine.calls, count, until, requests, (index, response) -> null).run();
+    }
+
+    private ByteString key(int index) {
+        return writes.get(index).getKey();
+    }
+}

@@ -1,0 +1,170 @@
+package io.lhstore.client.engine;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.client.Outcome;
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.SnapshotTooOldException;
+import io.lhstore.client.Statistics;
+import io.lhstore.client.StoreException;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client. Its driver calls {@link #tick} with the time, then passes in frames, failures and calls, and then calls
+ * {@link #flush}, all on one thread. Futures complete on that thread, inside those calls.
+ */
+public final class Engine {
+    final Options options;
+    final Timers timers = new Timers();
+    final Tally tally = new Tally();
+    final Backoff backoff;
+    final Calls calls;
+    final Oracle oracle;
+    final Renewals renewals;
+    final Admission admission;
+    private final Peers peers;
+    private final Router router;
+
+    public Engine(List<String> addresses, Options options, long seed, Transport transport) {
+        Random random = new Random(seed);
+        this.options = options;
+        this.backoff = new Backoff(random);
+        this.peers = new Peers(timers, transport, tally);
+        this.router = new Router(addresses, peers, options, tally, random.nextInt(1_000_003));
+        this.calls = new Calls(timers, peers, router, backoff, tally);
+        this.oracle = new Oracle(timers, calls);
+        this.renewals = new Renewals(timers, calls);
+        this.admission = new Admission(timers, options.maxTransactions());
+    }
+
+    /** Sets the time, in milliseconds from any origin, and does what is due. */
+    public void tick(long nowMillis) {
+        timers.advance(nowMillis);
+    }
+
+    /** When a tick is next needed: {@link Long#MAX_VALUE} for never. */
+    public long nextTick() {
+        return timers.next();
+    }
+
+    public void receive(String address, Frame frame) {
+        calls.receive(peers.at(address), frame);
+    }
+
+    /** The connection broke, or could not be made. What was sent on it may or may not have arrived. */
+    public void disconnected(String address, String reason) {
+        calls.disconnected(peers.at(address), reason);
+    }
+
+    /** Sends what has gathered: as a rule one frame for each node. */
+    public void flush() {
+        admission.admit();
+        oracle.flush();
+        calls.flush();
+    }
+
+    /** A snapshot or a transaction. This only allocates, so any thread may call it. */
+    public Txn begin() {
+        return new Txn(this, null);
+    }
+
+    /** Like {@link #begin}, for a caller that follows each failure with {@link Txn#rerun}. It may have to queue. */
+    public Txn beginRerunnable() {
+        return new Txn(this, new Attempts(this));
+    }
+
+    /** Fails with an {@link IllegalArgumentException} for a time to come, at which commits could still appear. */
+    public CompletableFuture<Txn> snapshotAt(long timestamp) {
+        if (timestamp <= 0) {
+            return CompletableFuture.failedFuture(new IllegalArgumentException(timestamp + " is not a timestamp"));
+        }
+        Txn snapshot = begin();
+        snapshot.startAt(timestamp);
+        return timestamp()
+                .thenApply(fresh -> {
+                    if (timestamp > fresh) {
+                        throw new IllegalArgumentException(
+                                "timestamp " + timestamp + " is in the future: the newest is " + fresh);
+                    }
+                    return snapshot;
+                })
+                .whenComplete((opened, failure) -> {
+                    if (failure != null) {
+                        snapshot.close();
+                    }
+                });
+    }
+
+    public CompletableFuture<Long> timestamp() {
+        return oracle.timestamp(deadline());
+    }
+
+    /** Settles the transaction: one that has not committed by now is rolled back. */
+    public CompletableFuture<Outcome> outcome(String handle) {
+        Handle parsed = Handle.parse(handle);
+        Request.Builder check = request(parsed.primary(), parsed.start())
+                .setCheck(Request.Check.newBuilder().setAbort(Request.Check.Abort.ALWAYS));
+        return call(check, deadline()).thenApply(response -> switch (response.getCode()) {
+            case OK -> new Outcome(true, response.getTimestamp());
+            case ROLLED_BACK -> new Outcome(false, 0);
+            default -> throw failure(response);
+        });
+    }
+
+    /** Sends any request, with the usual retries: to the address if there is one, else by its key, else anywhere. */
+    public CompletableFuture<Response> call(@Nullable String address, Request request, long timeoutMillis) {
+        return call(address == null ? null : peers.at(address), request.toBuilder(), timers.now() + timeoutMillis);
+    }
+
+    public Statistics statistics() {
+        return tally.statistics(router.image());
+    }
+
+    /** Fails what has not reached its commit, and completes once the rest, and all clean-up, has been delivered. */
+    public CompletableFuture<Void> close() {
+        admission.close();
+        oracle.close();
+        return calls.close();
+    }
+
+    /** What a future failed with, without the wrapper that a dependent stage adds. */
+    public static Throwable cause(Throwable failure) {
+        return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+    }
+
+    /** The error for a final answer that the caller has no use for. */
+    public static StoreException failure(Response response) {
+        String detail = response.getDetail();
+        if (response.getCode() == Response.Code.TOO_OLD) {
+            return new SnapshotTooOldException(
+                    detail.isEmpty() ? "too old: its versions have been cleaned up" : detail);
+        }
+        return new RefusedException(("unexpected answer " + response.getCode() + " " + detail).strip());
+    }
+
+    CompletableFuture<Response> call(Request.Builder request, long deadline) {
+        return call(null, request, deadline);
+    }
+
+    private CompletableFuture<Response> call(@Nullable Peer addressee, Request.Builder request, long deadline) {
+        CompletableFuture<Response> answer = new CompletableFuture<>();
+        Call call = new Call(request, deadline, answer::complete, answer::completeExceptionally);
+        call.addressee = addressee;
+        calls.start(call);
+        return answer;
+    }
+
+    long deadline() {
+        return timers.now() + options.timeoutMillis();
+    }
+
+    static Request.Builder request(ByteString key, long timestamp) {
+        return Request.newBuilder().setKey(key).setTimestamp(timestamp);
+    }
+}

@@ -1,0 +1,34 @@
+package io.lhstore.client.engine;
+
+import io.lhstore.protocol.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One address: what waits to be sent there, and how it has been answering. */
+final class Peer {
+    final String address;
+    final List<Request> outbox = new ArrayList<>();
+    /** The calls that were last sent here and have no answer yet. */
+    int waiting;
+
+    long waitingBytes;
+    /** When it was last heard, or began to owe an answer. */
+    long quietSince;
+
+    long pingedAt = Long.MIN_VALUE;
+    long usedAt;
+    /** It hung up or fell silent, and has not been heard since. */
+    boolean suspect;
+    /** Why it is suspect. */
+    String trouble = "";
+    /** The table says to route around it. */
+    boolean down;
+    /** It has been sent requests that ask for no answer. */
+    boolean unconfirmed;
+
+    boolean urgent;
+
+    Peer(String address) {
+        this.address = address;
+    }
+}

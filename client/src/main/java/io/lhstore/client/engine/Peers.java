@@ -1,0 +1,172 @@
+package io.lhstore.client.engine;
+
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Request;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The connections: packs requests into frames, tells slow nodes from silent ones, and closes what is idle. */
+final class Peers {
+    /** No call has this id, so the answer counts only as a sign of life. */
+    private static final Request PING = Request.newBuilder().setId(1).build();
+
+    static final long FIRST_CALL_ID = PING.getId() + 1;
+
+    private static final int PING_MILLIS = 150;
+    private static final int SUSPECT_MILLIS = 400;
+    private static final int SUSPECT_PING_MILLIS = 500;
+    /** A ping queues behind the data before it, so that data gets time to pass at this rate. */
+    private static final int SLOW_BYTES_PER_MILLI = 20_000;
+
+    private static final int LINGER_MILLIS = 1;
+    private static final int IDLE_MILLIS = 60_000;
+
+    private final Timers timers;
+    private final Transport transport;
+    private final Tally tally;
+    private final Map<String, Peer> byAddress = new LinkedHashMap<>();
+    private final Set<Peer> open = new LinkedHashSet<>();
+    private final List<Peer> urgent = new ArrayList<>();
+    private final List<Peer> lingering = new ArrayList<>();
+    private final Timers.Chore lingerEnd;
+    private final Timers.Chore idleCheck;
+
+    Peers(Timers timers, Transport transport, Tally tally) {
+        this.timers = timers;
+        this.transport = transport;
+        this.tally = tally;
+        this.lingerEnd = timers.chore(LINGER_MILLIS, this::hurryLingering);
+        this.idleCheck = timers.chore(IDLE_MILLIS / 4, this::closeIdle);
+    }
+
+    Peer at(String address) {
+        return byAddress.computeIfAbsent(address, Peer::new);
+    }
+
+    List<Peer> unconfirmed() {
+        return byAddress.values().stream()
+                .filter(peer -> peer.unconfirmed && !peer.suspect)
+                .toList();
+    }
+
+    /** The request goes at the next flush. */
+    void send(Peer peer, Request request) {
+        peer.outbox.add(request);
+        hurry(peer);
+    }
+
+    /** The request rides with the next frame for this peer, or goes alone after a moment. */
+    void sendSoon(Peer peer, Request request) {
+        if (peer.outbox.isEmpty()) {
+            lingering.add(peer);
+            lingerEnd.wake();
+        }
+        peer.outbox.add(request);
+    }
+
+    private void hurry(Peer peer) {
+        if (!peer.urgent) {
+            peer.urgent = true;
+            urgent.add(peer);
+        }
+    }
+
+    private boolean hurryLingering() {
+        lingering.forEach(this::hurry);
+        lingering.clear();
+        return false;
+    }
+
+    void flush(long cluster) {
+        for (Peer peer : urgent) {
+            peer.urgent = false;
+            int first = 0;
+            while (first < peer.outbox.size()) {
+                first = sendFrame(peer, first, cluster);
+            }
+            peer.outbox.clear();
+        }
+        urgent.clear();
+    }
+
+    /** Returns the first request that did not fit. */
+    private int sendFrame(Peer peer, int first, long cluster) {
+        int end = first;
+        for (int bytes = 0; end < peer.outbox.size() && bytes < Limits.FRAME_TARGET_BYTES; end++) {
+            bytes += peer.outbox.get(end).getSerializedSize();
+        }
+        peer.usedAt = timers.now();
+        if (open.add(peer)) {
+            idleCheck.wake();
+        }
+        tally.frames++;
+        tally.requests += end - first;
+        Frame.Builder frame = Frame.newBuilder().setCluster(cluster).addAllRequests(peer.outbox.subList(first, end));
+        transport.send(peer.address, frame.build());
+        return end;
+    }
+
+    void heard(Peer peer) {
+        peer.quietSince = timers.now();
+        peer.suspect = false;
+    }
+
+    void disconnected(Peer peer, String reason) {
+        open.remove(peer);
+        peer.outbox.clear();
+        if (peer.waiting > 0) {
+            peer.suspect = true;
+            peer.trouble = reason;
+        }
+    }
+
+    /** Whether to send to this peer. Wanting a suspect one is what gets it tried again. */
+    boolean usable(Peer peer) {
+        if (peer.suspect && !peer.down) {
+            pingEvery(peer, SUSPECT_PING_MILLIS);
+        }
+        return !peer.suspect && !peer.down;
+    }
+
+    /** @param ownPause how long this process has just been held up, which is not the peers' fault */
+    void watchSilence(long ownPause) {
+        for (Peer peer : open) {
+            peer.quietSince = Math.min(timers.now(), peer.quietSince + ownPause);
+            long silence = peer.waiting > 0 ? timers.now() - peer.quietSince : 0;
+            if (silence >= PING_MILLIS) {
+                pingEvery(peer, peer.suspect ? SUSPECT_PING_MILLIS : PING_MILLIS);
+            }
+            if (silence >= SUSPECT_MILLIS + peer.waitingBytes / SLOW_BYTES_PER_MILLI) {
+                peer.suspect = true;
+                peer.trouble = "no answer";
+            }
+        }
+    }
+
+    private void pingEvery(Peer peer, int millis) {
+        if (peer.pingedAt <= timers.now() - millis) {
+            peer.pingedAt = timers.now();
+            send(peer, PING);
+        }
+    }
+
+    private boolean closeIdle() {
+        for (Peer peer : List.copyOf(open)) {
+            if (peer.waiting == 0 && timers.now() - peer.usedAt >= IDLE_MILLIS) {
+                open.remove(peer);
+                transport.close(peer.address);
+            }
+        }
+        return !open.isEmpty();
+    }
+
+    void closeAll() {
+        open.forEach(peer -> transport.close(peer.address));
+        open.clear();
+    }
+}

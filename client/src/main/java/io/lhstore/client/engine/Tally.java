@@ -1,0 +1,30 @@
+package io.lhstore.client.engine;
+
+import io.lhstore.client.Statistics;
+
+/** The running counts behind {@link Statistics}. */
+final class Tally {
+    long requests;
+    long frames;
+    long forwardsOne;
+    long forwardsTwo;
+    long refusedThird;
+    long adjustments;
+    long retries;
+    long conflicts;
+    long turns;
+
+    Statistics statistics(int image) {
+        return new Statistics(
+                image,
+                requests,
+                frames,
+                forwardsOne,
+                forwardsTwo,
+                refusedThird,
+                adjustments,
+                retries,
+                conflicts,
+                turns);
+    }
+}

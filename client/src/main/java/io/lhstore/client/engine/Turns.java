@@ -1,0 +1,91 @@
+package io.lhstore.client.engine;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One transaction's turns on the keys where it has met others, over all its attempts. Turns are advisory: they decide
+ * who tries next, never who commits.
+ *
+ * <p>With only one turn, a transaction with two hot keys would be refused at each in turn for ever. So it takes them
+ * all, in key order, which rules out deadlock.
+ */
+final class Turns {
+    /** A transaction that conflicts on more keys than this can't take their turns before the first expires. */
+    private static final int MOST_KEYS = 16;
+
+    private final Engine engine;
+    private final NavigableSet<ByteString> wanted = new TreeSet<>(Keys.ORDER);
+    private final List<ByteString> held = new ArrayList<>();
+    /** The start of the first attempt: the oldest goes first, so nobody starves. */
+    private long ticket;
+
+    Turns(Engine engine) {
+        this.engine = engine;
+    }
+
+    /** Returns false if the key has been met before, or there is no room for it: then turns alone won't help. */
+    boolean want(ByteString key, long start) {
+        if (ticket == 0) {
+            ticket = start;
+        }
+        return wanted.size() < MOST_KEYS && wanted.add(key);
+    }
+
+    /** The turns that this attempt holds, in key order. */
+    List<ByteString> held() {
+        return held;
+    }
+
+    /** What a prewrite of this key shows. */
+    long ticketFor(ByteString key) {
+        return held.contains(key) ? ticket : 0;
+    }
+
+    CompletableFuture<Void> acquire(long deadline) {
+        CompletableFuture<Void> all = CompletableFuture.completedFuture(null);
+        for (ByteString key : wanted) {
+            all = all.thenCompose(previous -> engine.call(request(key, false), deadline))
+                    .thenAccept(granted -> {
+                        engine.tally.turns++;
+                        held.add(key);
+                    });
+        }
+        return all;
+    }
+
+    /** Gives up the keys that this attempt turns out not to write. */
+    void keepOnly(Writes writes) {
+        wanted.removeIf(key -> !writes.view().containsKey(key));
+        for (ByteString key : List.copyOf(held)) {
+            if (!wanted.contains(key)) {
+                held.remove(key);
+                release(key);
+            }
+        }
+    }
+
+    /** A commit ends its turns by itself. */
+    void used() {
+        held.clear();
+    }
+
+    void releaseAll() {
+        held.forEach(this::release);
+        held.clear();
+    }
+
+    private void release(ByteString key) {
+        engine.calls.post(request(key, true), true);
+    }
+
+    private Request.Builder request(ByteString key, boolean release) {
+        return Engine.request(key, ticket).setTurn(Request.Turn.newBuilder().setRelease(release));
+    }
+}

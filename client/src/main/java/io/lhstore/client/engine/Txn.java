@@ -1,0 +1,205 @@
+package io.lhstore.client.engine;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.client.ConflictException;
+import io.lhstore.client.SnapshotTooOldException;
+import io.lhstore.client.StoreException;
+import io.lhstore.client.testing.Crashes.Stage;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A snapshot, or one attempt at a transaction. It takes its start at its first call, and holds the safe point back from
+ * then until it commits or closes. Reads see the snapshot alone, without the caller's {@link Writes}.
+ */
+public final class Txn {
+    private final Engine engine;
+    /** Present if the caller will run its function again after a conflict. */
+    private final @Nullable Attempts attempts;
+
+    private final Turns turns;
+    /** Keys that it read while others were queueing to write them. */
+    private final List<ByteString> contended = new ArrayList<>();
+
+    private @Nullable CompletableFuture<Long> start;
+    private @Nullable Commit commit;
+    private boolean committing;
+    private boolean closed;
+    /** It met a conflict or outlived its snapshot, so it did not and will not commit. */
+    private boolean beaten;
+
+    Txn(Engine engine, @Nullable Attempts attempts) {
+        this.engine = engine;
+        this.attempts = attempts;
+        this.turns = attempts == null ? new Turns(engine) : attempts.turns;
+    }
+
+    public CompletableFuture<Long> start() {
+        return start(engine.deadline());
+    }
+
+    private CompletableFuture<Long> start(long deadline) {
+        if (start == null) {
+            CompletableFuture<Long> timestamp = attempts == null
+                    ? engine.oracle.timestamp(deadline)
+                    : attempts.admit(deadline).thenCompose(admitted -> engine.oracle.timestamp(deadline));
+            start = timestamp.thenApply(this::hold);
+        }
+        return start;
+    }
+
+    void startAt(long timestamp) {
+        start = CompletableFuture.completedFuture(hold(timestamp));
+    }
+
+    private long hold(long timestamp) {
+        if (!closed) {
+            engine.oracle.hold(this, timestamp);
+        }
+        return timestamp;
+    }
+
+    /** The values of these encoded keys, in the same order. */
+    public CompletableFuture<List<Optional<ByteString>>> get(List<ByteString> keys) {
+        long deadline = engine.deadline();
+        List<Optional<ByteString>> values = new ArrayList<>(Collections.nCopies(keys.size(), Optional.empty()));
+        Batch.Judge judge = (index, response) -> {
+            if (response.hasValue()) {
+                values.set(index, Optional.of(response.getValue()));
+            }
+            if (response.getContended()) {
+                contended.add(keys.get(index));
+            }
+            return readFailure(response);
+        };
+        return start(deadline)
+                .thenCompose(timestamp -> new Batch(
+                                engine.calls,
+                                keys.size(),
+                                deadline,
+                                i -> Engine.request(keys.get(i), timestamp).setGet(Request.Get.getDefaultInstance()),
+                                judge)
+                        .run())
+                .thenApply(done -> values);
+    }
+
+    /** One page of the keys that start with {@code prefix}. {@code from} holds at least a position. */
+    public CompletableFuture<Page> scan(ByteString prefix, ByteString from, int limit) {
+        long deadline = engine.deadline();
+        Request.Scan.Builder scan = Request.Scan.newBuilder().setPrefix(prefix).setLimit(limit);
+        return start(deadline)
+                .thenCompose(
+                        timestamp -> engine.call(Engine.request(from, timestamp).setScan(scan), deadline))
+                .thenApply(response -> {
+                    StoreException failure = readFailure(response);
+                    if (failure != null) {
+                        throw failure;
+                    }
+                    return new Page(response.getEntriesList(), response.getResume());
+                });
+    }
+
+    private @Nullable StoreException readFailure(Response response) {
+        beaten |= response.getCode() == Response.Code.TOO_OLD && !committing;
+        return response.getCode() == Response.Code.OK ? null : Engine.failure(response);
+    }
+
+    /** Gives the commit timestamp; with no writes, the start. Success closes it. */
+    public CompletableFuture<Long> commit(Writes writes) {
+        return commit(writes, null);
+    }
+
+    /** Commits as far as the stage, and then sends nothing more. Gives the commit timestamp, or 0 if there is none. */
+    public CompletableFuture<Long> dieAt(Writes writes, Stage stage) {
+        return commit(writes, stage);
+    }
+
+    /** For {@link Engine#outcome}, once a commit has sent its prewrites. */
+    public Optional<String> handle() {
+        return Optional.ofNullable(commit).map(sent -> sent.handle().text());
+    }
+
+    private CompletableFuture<Long> commit(Writes writes, @Nullable Stage death) {
+        if (closed || committing) {
+            throw new IllegalStateException("the transaction has ended");
+        }
+        committing = true;
+        beaten = false;
+        long deadline = engine.deadline();
+        return start(deadline)
+                .thenCompose(timestamp -> writes.view().isEmpty()
+                        ? CompletableFuture.completedFuture(timestamp)
+                        : write(timestamp, writes, deadline, death))
+                .whenComplete((timestamp, failure) -> ended(failure == null ? null : Engine.cause(failure)));
+    }
+
+    private CompletableFuture<Long> write(long timestamp, Writes writes, long deadline, @Nullable Stage death) {
+        turns.keepOnly(writes);
+        ByteString doomed = null;
+        if (attempts != null && engine.options.turns()) {
+            for (ByteString key : contended) {
+                if (writes.view().containsKey(key) && turns.want(key, timestamp)) {
+                    doomed = key;
+                }
+            }
+        }
+        if (doomed != null) {
+            return CompletableFuture.failedFuture(Commit.conflictOn(doomed));
+        }
+        commit = new Commit(engine, timestamp, writes, turns, deadline, death);
+        return commit.run();
+    }
+
+    private void ended(@Nullable Throwable failure) {
+        beaten = isDefeat(failure);
+        engine.tally.conflicts += failure instanceof ConflictException ? 1 : 0;
+        if (beaten && attempts != null) {
+            endAttempt();
+        } else {
+            close();
+        }
+    }
+
+    private static boolean isDefeat(@Nullable Throwable failure) {
+        return failure instanceof ConflictException || failure instanceof SnapshotTooOldException;
+    }
+
+    /**
+     * Follows any failure of a transaction from {@link Engine#beginRerunnable}. Gives the next attempt once it may
+     * run, or closes this one and fails: only an attempt that surely did not commit is ever rerun.
+     */
+    public CompletableFuture<Txn> rerun(Throwable thrown) {
+        Throwable failure = Engine.cause(thrown);
+        if (attempts == null || start == null || !beaten || !isDefeat(failure)) {
+            close();
+            return CompletableFuture.failedFuture(failure);
+        }
+        endAttempt();
+        boolean skippedPrewrites = committing && commit == null;
+        ByteString key = commit == null ? null : commit.contendedKey();
+        boolean newTurn = skippedPrewrites || (key != null && engine.options.turns() && turns.want(key, start.join()));
+        return attempts.next(newTurn, failure);
+    }
+
+    private void endAttempt() {
+        if (!closed) {
+            closed = true;
+            engine.oracle.release(this);
+            turns.releaseAll();
+        }
+    }
+
+    /** Ends it without committing. Nothing has been sent that would need undoing. */
+    public void close() {
+        endAttempt();
+        if (attempts != null) {
+            attempts.end();
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package io.lhstore.client.engine;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.client.LimitExceededException;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Limits;
+import java.util.Collections;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** A transaction's buffered writes, by encoded key. They belong to the caller's thread until it commits them. */
+public final class Writes {
+    private final NavigableMap<ByteString, Optional<ByteString>> values = new TreeMap<>(Keys.ORDER);
+    private long bytes;
+
+    /** @throws LimitExceededException and changes nothing */
+    public void put(ByteString key, ByteString value) {
+        LimitExceededException.check("a value", value.size(), Limits.VALUE_BYTES, "bytes");
+        write(key, Optional.of(value));
+    }
+
+    /** @throws LimitExceededException and changes nothing */
+    public void delete(ByteString key) {
+        write(key, Optional.empty());
+    }
+
+    /** In key order. An empty value is a deletion. */
+    public NavigableMap<ByteString, Optional<ByteString>> view() {
+        return Collections.unmodifiableNavigableMap(values);
+    }
+
+    private void write(ByteString key, Optional<ByteString> value) {
+        boolean fresh = !values.containsKey(key);
+        long newBytes = bytes
+                + size(value)
+                + (fresh ? key.size() - Keys.HEADER_BYTES : -size(values.getOrDefault(key, Optional.empty())));
+        LimitExceededException.check("a transaction", values.size() + (fresh ? 1 : 0), Limits.TRANSACTION_KEYS, "keys");
+        LimitExceededException.check("a transaction", newBytes, Limits.TRANSACTION_BYTES, "bytes");
+        values.put(key, value);
+        bytes = newBytes;
+    }
+
+    private static int size(Optional<ByteString> value) {
+        return value.orElse(ByteString.EMPTY).size();
+    }
+}

@@ -1,0 +1,98 @@
+package io.lhstore.client.recipes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lhstore.client.Entry;
+import io.lhstore.client.Key;
+import io.lhstore.client.Snapshot;
+import io.lhstore.client.Store;
+import io.lhstore.client.Transaction;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * A counter that any number of transactions may add to without conflicting. Each addition writes a delta to a column of
+ * its own, and the value is the sum of the row. Now and then an addition also starts a background transaction that
+ * folds the deltas into the empty column. The row must hold nothing else. Thread-safe.
+ */
+public final class Counter {
+    private static final int ADDITIONS_PER_FOLD = 1000;
+    private static final int DELTAS_PER_FOLD = 50_000;
+    private static final byte[] ALL_COLUMNS = {};
+
+    private final Store store;
+    private final byte[] row;
+    private final Key base;
+    private final AtomicBoolean folding = new AtomicBoolean();
+
+    public Counter(Store store, String row) {
+        this.store = store;
+        this.row = row.getBytes(UTF_8);
+        this.base = Key.of(row);
+    }
+
+    /** Adds in a transaction of its own. */
+    public void add(long delta) {
+        store.transact(tx -> {
+            add(tx, delta);
+            return delta;
+        });
+    }
+
+    /** Adds if and when the transaction commits. */
+    public void add(Transaction transaction, long delta) {
+        // No two transactions share a start, so the column is this transaction's alone.
+        Key own = Key.of(row, bytes(transaction.timestamp()));
+        long earlier = transaction.get(own).map(Counter::number).orElse(0L);
+        transaction.put(own, bytes(earlier + delta));
+        if (ThreadLocalRandom.current().nextInt(ADDITIONS_PER_FOLD) == 0 && folding.compareAndSet(false, true)) {
+            // A fold that fails changes nothing, and the next one does its work.
+            var unused = store.transactAsync(this::fold).whenComplete((folded, failure) -> folding.set(false));
+        }
+    }
+
+    public long get() {
+        try (Snapshot snapshot = store.snapshot()) {
+            return get(snapshot);
+        }
+    }
+
+    public long get(Snapshot snapshot) {
+        return snapshot.list(row, ALL_COLUMNS)
+                .mapToLong(entry -> number(entry.value()))
+                .sum();
+    }
+
+    /** Folds up to 50,000 deltas now, and returns how many. The value does not change. */
+    public int fold() {
+        return store.transact(this::fold);
+    }
+
+    private int fold(Transaction transaction) {
+        List<Entry> entries =
+                transaction.list(row, ALL_COLUMNS).limit(DELTAS_PER_FOLD).toList();
+        long sum = 0;
+        int deltas = 0;
+        for (Entry entry : entries) {
+            sum += number(entry.value());
+            if (!entry.key().equals(base)) {
+                transaction.delete(entry.key());
+                deltas++;
+            }
+        }
+        if (deltas > 0) {
+            transaction.put(base, bytes(sum));
+        }
+        return deltas;
+    }
+
+    private static byte[] bytes(long number) {
+        return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
+    }
+
+    private static long number(byte[] bytes) {
+        return ByteBuffer.wrap(bytes).getLong();
+    }
+}

@@ -1,0 +1,30 @@
+package io.lhstore.client.testing;
+
+import io.lhstore.client.Transaction;
+import io.lhstore.client.driver.BlockingTransaction;
+
+/** Makes a transaction die in the middle of its commit, as it would if its process were killed. */
+public final class Crashes {
+    /** How far the commit gets. */
+    public enum Stage {
+        /** Half of the keys are locked, and at least one. It will be rolled back. */
+        SOME_LOCKS,
+        /** Every key is locked. It will be rolled back. */
+        ALL_LOCKS,
+        /** It has committed, and every key but the primary is still locked. It will be rolled forward. */
+        PRIMARY_COMMITTED
+    }
+
+    private Crashes() {}
+
+    /**
+     * Commits as far as the stage, and then acts dead: no clean-up and no renewal, not even on {@code close}. A failure
+     * before the stage is handled and thrown as in any commit.
+     *
+     * @param transaction with at least one write
+     * @return a handle for {@link io.lhstore.client.Store#outcome}
+     */
+    public static String dieAt(Transaction transaction, Stage stage) {
+        return ((BlockingTransaction) transaction).dieAt(stage);
+    }
+}

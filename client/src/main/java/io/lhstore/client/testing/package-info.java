@@ -1,0 +1,5 @@
+/** Help for users' own crash tests. */
+@NullMarked
+package io.lhstore.client.testing;
+
+import org.jspecify.annotations.NullMarked;
