@@ -16,7 +16,7 @@ public record Address(String host, int port) {
         }
     }
 
-    /** @throws IllegalArgumentException if the text is not an address */
+    /** Throws IllegalArgumentException if the text is not an address. */
     public static Address parse(String text) {
         Matcher parts = FORM.matcher(text.strip());
         if (!parts.matches()) {

@@ -1,6 +1,7 @@
 package io.lhstore.client.net;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Parser;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Frame;
 import io.netty.buffer.ByteBuf;
@@ -8,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
 import java.util.List;
 
 /**
@@ -15,12 +17,14 @@ import java.util.List;
  * CorruptedFrameException} and ignores the rest. One for each connection.
  */
 public final class FrameDecoder extends ByteToMessageDecoder {
+    private static final Parser<Frame> PARSER = DiscardUnknownFieldsParser.wrap(Frame.parser());
+
     private boolean greeted;
     private boolean failed;
 
-    /** The bytes of an unfinished frame that this connection holds. */
+    /** The memory that an unfinished frame takes. */
     public int heldBytes() {
-        return actualReadableBytes();
+        return internalBuffer().capacity();
     }
 
     @Override
@@ -67,8 +71,11 @@ public final class FrameDecoder extends ByteToMessageDecoder {
             throw fail("a frame fails its checksum");
         }
         try {
-            out.add(Frame.parser().parseFrom(bytes, 0, length));
-        } catch (InvalidProtocolBufferException e) {
+            if (!PartCount.isWithinLimit(bytes, length)) {
+                throw fail("a frame has more than " + PartCount.LIMIT + " parts");
+            }
+            out.add(PARSER.parseFrom(bytes, 0, length));
+        } catch (IOException e) {
             throw fail("a frame is malformed: " + e.getMessage());
         }
     }

@@ -17,11 +17,6 @@ public final class FrameEncoder extends MessageToByteEncoder<Frame> {
         super(Frame.class);
     }
 
-    /** What a node says before it hangs up on a stranger, so that another version can name the mismatch. */
-    public static ByteBuf preamble(ByteBuf out) {
-        return out.writeInt(Wire.MAGIC).writeInt(Wire.VERSION);
-    }
-
     @Override
     protected ByteBuf allocateBuffer(ChannelHandlerContext context, Frame frame, boolean preferDirect) {
         int length = frame.getSerializedSize();
@@ -35,7 +30,7 @@ public final class FrameEncoder extends MessageToByteEncoder<Frame> {
     protected void encode(ChannelHandlerContext context, Frame frame, ByteBuf out) throws IOException {
         if (!greeted) {
             greeted = true;
-            preamble(out);
+            out.writeInt(Wire.MAGIC).writeInt(Wire.VERSION);
         }
         int length = frame.getSerializedSize();
         byte[] bytes = Wire.scratch(length);

@@ -6,10 +6,19 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.File;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import javax.net.ssl.SSLException;
 
 /**
@@ -21,10 +30,16 @@ public final class Tls {
     public static final String CERTIFICATE_FILE = "tls.crt";
     public static final String KEY_FILE = "tls.key";
 
+    /** A handshake takes milliseconds of arithmetic, and thousands of clients may connect at once. */
+    private static final Executor HANDSHAKES =
+            Executors.newFixedThreadPool(2, new DefaultThreadFactory("lhstore-handshake", true));
+
+    private final X509Certificate certificate;
     private final SslContext connecting;
     private final SslContext accepting;
 
-    private Tls(SslContext connecting, SslContext accepting) {
+    private Tls(X509Certificate certificate, SslContext connecting, SslContext accepting) {
+        this.certificate = certificate;
         this.connecting = connecting;
         this.accepting = accepting;
     }
@@ -38,21 +53,28 @@ public final class Tls {
         File authority = existing(folder, AUTHORITY_FILE);
         File certificate = existing(folder, CERTIFICATE_FILE);
         File key = existing(folder, KEY_FILE);
-        try {
+        try (InputStream pem = new FileInputStream(certificate)) {
+            X509Certificate own =
+                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
             return new Tls(
+                    own,
                     build(SslContextBuilder.forClient().keyManager(certificate, key), authority),
                     build(SslContextBuilder.forServer(certificate, key).clientAuth(ClientAuth.REQUIRE), authority));
-        } catch (SSLException e) {
+        } catch (IOException | CertificateException e) {
             throw new IllegalArgumentException("the TLS files in " + folder + " are unusable: " + e.getMessage(), e);
         }
     }
 
+    public X509Certificate certificate() {
+        return certificate;
+    }
+
     public SslHandler connecting(ByteBufAllocator allocator) {
-        return connecting.newHandler(allocator);
+        return connecting.newHandler(allocator, HANDSHAKES);
     }
 
     public SslHandler accepting(ByteBufAllocator allocator) {
-        return accepting.newHandler(allocator);
+        return accepting.newHandler(allocator, HANDSHAKES);
     }
 
     private static SslContext build(SslContextBuilder builder, File authority) throws SSLException {

@@ -1,0 +1,220 @@
+package io.lhstore.server;
+
+import io.lhstore.client.net.Tls;
+import io.lhstore.server.net.Role;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
+
+/** Makes a cluster's TLS files: the folders {@code authority}, {@code node}, {@code admin} and {@code client}. */
+public final class Certificates {
+    /** The client's identity in the form that browsers import. Its password is empty. */
+    static final String BROWSER_FILE = "browser.p12";
+
+    private static final String AUTHORITY_KEY_FILE = "ca.key";
+    private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(30 * 365);
+    /** Another machine's clock may be behind. */
+    private static final Duration BACKDATING = Duration.ofDays(1);
+
+    private final X509Certificate authority;
+    private final PrivateKey authorityKey;
+
+    private Certificates(X509Certificate authority, PrivateKey authorityKey) {
+        this.authority = authority;
+        this.authorityKey = authorityKey;
+    }
+
+    /**
+     * Issues the folders that are missing, and never replaces one. To renew a certificate, move its folder away.
+     *
+     * @param hosts names and addresses of the nodes, which only browsers and other HTTP clients check
+     * @return the folders that were made
+     * @throws IllegalArgumentException if there is nothing to make, or the earlier authority is gone
+     */
+    public static List<Path> create(Path folder, List<String> hosts, Duration validity) {
+        Path authorityFolder = folder.resolve("authority");
+        List<Role> missing = Stream.of(Role.values())
+                .filter(role -> !Files.exists(folder.resolve(role.toString())))
+                .toList();
+        if (missing.isEmpty()) {
+            throw new IllegalArgumentException(
+                    folder + " has its certificates already: to renew one, move its folder away first");
+        }
+        boolean fresh = !Files.exists(authorityFolder);
+        if (fresh && missing.size() < Role.values().length) {
+            throw new IllegalArgumentException(
+                    "put " + authorityFolder + " back: the cluster would refuse a new authority's certificates");
+        }
+        try {
+            Files.createDirectories(folder);
+            Stream.Builder<Path> made = Stream.builder();
+            if (fresh) {
+                made.add(createAuthority(authorityFolder));
+            }
+            Certificates issuer = new Certificates(
+                    new JcaX509CertificateConverter()
+                            .getCertificate(
+                                    read(authorityFolder.resolve(Tls.AUTHORITY_FILE), X509CertificateHolder.class)),
+                    new JcaPEMKeyConverter()
+                            .getPrivateKey(read(authorityFolder.resolve(AUTHORITY_KEY_FILE), PrivateKeyInfo.class)));
+            for (Role role : missing) {
+                made.add(issuer.issue(folder.resolve(role.toString()), role, hosts, validity));
+            }
+            return made.build().toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (GeneralSecurityException | OperatorCreationException e) {
+            throw new IllegalStateException("cannot make certificates: " + e.getMessage(), e);
+        }
+    }
+
+    private static Path createAuthority(Path folder)
+            throws GeneralSecurityException, IOException, OperatorCreationException {
+        KeyPair keys = newKeys();
+        X500Principal name = new X500Principal("CN=authority " + UUID.randomUUID() + ",O=lhstore");
+        X509v3CertificateBuilder certificate = unsigned(name, name, keys, AUTHORITY_VALIDITY)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+        createPrivate(folder);
+        write(folder.resolve(AUTHORITY_KEY_FILE), new JcaPKCS8Generator(keys.getPrivate(), null));
+        write(folder.resolve(Tls.AUTHORITY_FILE), sign(certificate, keys.getPrivate()));
+        return folder;
+    }
+
+    private Path issue(Path folder, Role role, List<String> hosts, Duration validity)
+            throws GeneralSecurityException, IOException, OperatorCreationException {
+        KeyPair keys = newKeys();
+        X509v3CertificateBuilder unsigned = unsigned(
+                        authority.getSubjectX500Principal(), role.subject(), keys, validity)
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                .addExtension(
+                        Extension.authorityKeyIdentifier,
+                        false,
+                        new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(authority.getPublicKey()));
+        if (role == Role.NODE) {
+            // Only this purpose lets its holder listen, so a client cannot pose as a node.
+            KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+            unsigned.addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
+            unsigned.addExtension(Extension.subjectAlternativeName, false, names(hosts));
+        } else {
+            unsigned.addExtension(
+                    Extension.extendedKeyUsage, false, new ExtendedKeyUsage(KeyPurposeId.id_kp_clientAuth));
+        }
+        X509Certificate certificate = sign(unsigned, authorityKey);
+        createPrivate(folder);
+        write(folder.resolve(Tls.AUTHORITY_FILE), authority);
+        write(folder.resolve(Tls.CERTIFICATE_FILE), certificate);
+        write(folder.resolve(Tls.KEY_FILE), new JcaPKCS8Generator(keys.getPrivate(), null));
+        if (role == Role.CLIENT) {
+            KeyStore browser = KeyStore.getInstance("PKCS12");
+            browser.load(null, null);
+            browser.setKeyEntry("lhstore", keys.getPrivate(), new char[0], new X509Certificate[] {certificate});
+            try (OutputStream out = Files.newOutputStream(createSecret(folder.resolve(BROWSER_FILE)))) {
+                browser.store(out, new char[0]);
+            }
+        }
+        return folder;
+    }
+
+    private static GeneralNames names(List<String> hosts) {
+        return new GeneralNames(Stream.concat(Stream.of("localhost", "127.0.0.1"), hosts.stream())
+                .distinct()
+                .map(host ->
+                        new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
+                .toArray(GeneralName[]::new));
+    }
+
+    private static KeyPair newKeys() throws GeneralSecurityException {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(new ECGenParameterSpec("secp256r1"));
+        return generator.generateKeyPair();
+    }
+
+    private static X509v3CertificateBuilder unsigned(
+            X500Principal issuer, X500Principal subject, KeyPair keys, Duration validity)
+            throws GeneralSecurityException, IOException {
+        Instant now = Instant.now();
+        return new JcaX509v3CertificateBuilder(
+                        issuer,
+                        new BigInteger(127, new SecureRandom()),
+                        Date.from(now.minus(BACKDATING)),
+                        Date.from(now.plus(validity)),
+                        subject,
+                        keys.getPublic())
+                .addExtension(
+                        Extension.subjectKeyIdentifier,
+                        false,
+                        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
+    }
+
+    private static X509Certificate sign(X509v3CertificateBuilder certificate, PrivateKey key)
+            throws GeneralSecurityException, OperatorCreationException {
+        return new JcaX509CertificateConverter()
+                .getCertificate(certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)));
+    }
+
+    private static void createPrivate(Path folder) throws IOException {
+        Files.createDirectory(
+                folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    }
+
+    private static Path createSecret(Path file) throws IOException {
+        return Files.createFile(
+                file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    }
+
+    private static void write(Path file, Object content) throws IOException {
+        try (JcaPEMWriter out = new JcaPEMWriter(Files.newBufferedWriter(createSecret(file)))) {
+            out.writeObject(content);
+        }
+    }
+
+    private static <T> T read(Path file, Class<T> type) throws IOException {
+        try (PEMParser in = new PEMParser(Files.newBufferedReader(file))) {
+            Object content = in.readObject();
+            if (!type.isInstance(content)) {
+                throw new IllegalArgumentException(file + " is not what `lhstore certs` wrote there");
+            }
+            return type.cast(content);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package io.lhstore.server;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+
+/** Divides all the memory that a node's process may use. The page cache comes on top. */
+public record MemoryBudget(long bytes) {
+    private static final long MIB = 1L << 20;
+    /** The small-node profile. */
+    public static final long MINIMUM = 512 * MIB;
+    /** Classes, compiled code, the compiler's own memory, thread stacks and native libraries. */
+    private static final long JVM_BYTES = 192 * MIB;
+
+    public MemoryBudget {
+        if (bytes < MINIMUM) {
+            throw new IllegalArgumentException("--memory must be at least 512MiB");
+        }
+    }
+
+    /** For one of this many nodes on this machine or in this container: half is left to the page cache and others. */
+    static MemoryBudget shareOfMachine(int nodes) {
+        long machine =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return new MemoryBudget(Math.clamp(machine / 2 / Math.max(2, nodes), MINIMUM, 8192 * MIB));
+    }
+
+    private long shared() {
+        return bytes - JVM_BYTES;
+    }
+
+    long heapBytes() {
+        return Math.max(208 * MIB, shared() * 45 / 100);
+    }
+
+    long networkBytes() {
+        return Math.clamp(shared() / 10, 48 * MIB, 1024 * MIB);
+    }
+
+    long storageBytes() {
+        return shared() - heapBytes() - networkBytes();
+    }
+
+    boolean isSmall() {
+        return bytes < 2 * MINIMUM;
+    }
+
+    int readThreads() {
+        return isSmall() ? 2 : 8;
+    }
+
+    /** The defaults, lowered to what the heap can hold. */
+    Settings settings() {
+        Settings settings = Settings.DEFAULTS;
+        settings = atMost(settings, Setting.TAIL_BYTES, heapBytes() / 8);
+        settings = atMost(settings, Setting.BACKLOG_BYTES, heapBytes() / 12);
+        settings = atMost(settings, Setting.CHECKPOINT_BYTES, heapBytes() / 2);
+        settings = atMost(settings, Setting.REQUEST_LIMIT, heapBytes() / (16 << 10));
+        return atMost(settings, Setting.RECENT_WRITE_SLOTS, Long.highestOneBit(heapBytes() / 2048));
+    }
+
+    private static Settings atMost(Settings settings, Setting setting, long limit) {
+        return settings.with(setting, Math.min(settings.get(setting), limit));
+    }
+
+    List<String> heapOptions() {
+        return List.of(
+                "-Xmx" + heapBytes() / MIB + "m",
+                // The network's own limits act first. This one only has to be out of their way.
+                "-XX:MaxDirectMemorySize=" + (4 * networkBytes() + 128 * MIB) / MIB + "m");
+    }
+}

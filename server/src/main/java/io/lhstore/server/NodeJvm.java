@@ -1,0 +1,56 @@
+package io.lhstore.server;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.TypeConversionException;
+
+/** The JVM options of a node. A heap is sized before the JVM starts, so the launcher script asks this program first. */
+public final class NodeJvm {
+    /** The C library would keep a pool of freed memory for every thread. */
+    static final Map<String, String> ENVIRONMENT = Map.of("MALLOC_ARENA_MAX", "2");
+
+    private NodeJvm() {}
+
+    /** Takes the arguments of {@code lhstore node}, and prints one option a line. */
+    public static void main(String[] arguments) {
+        List<String> words = List.of(String.join("=", arguments).split("="));
+        int memory = words.lastIndexOf("--memory") + 1;
+        try {
+            MemoryBudget budget = memory > 0 && memory < words.size()
+                    ? new MemoryBudget(new Sizes().convert(words.get(memory)))
+                    : MemoryBudget.shareOfMachine(1);
+            options(
+                            budget,
+                            List.of(System.getenv()
+                                    .getOrDefault("LHSTORE_JAVA_OPTS", "")
+                                    .split(" ")))
+                    .forEach(System.out::println);
+        } catch (IllegalArgumentException | TypeConversionException e) {
+            System.err.println("lhstore: " + e.getMessage());
+            System.exit(2);
+        }
+    }
+
+    /** @param overrides options that will follow these. The JVM takes the last of two, except of two collectors. */
+    static List<String> options(MemoryBudget budget, List<String> overrides) {
+        List<String> options = new ArrayList<>(budget.heapOptions());
+        options.addAll(List.of(
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:+UseCompactObjectHeaders",
+                // Its memory-mapped file can stall a collection for as long as the disk is busy.
+                "-XX:+PerfDisableSharedMem",
+                "-Dio.netty.leakDetection.level=disabled",
+                "-Dorg.slf4j.simpleLogger.defaultLogLevel=info",
+                "-Dorg.slf4j.simpleLogger.showDateTime=true",
+                "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
+                "-Dorg.slf4j.simpleLogger.showThreadName=false",
+                "-Dorg.slf4j.simpleLogger.showShortLogName=true"));
+        if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+            options.add(budget.isSmall() ? "-XX:+UseSerialGC" : "-XX:+UseG1GC");
+        }
+        return options;
+    }
+}

@@ -1,0 +1,63 @@
+package io.lhstore.server.loop;
+
+import io.lhstore.client.net.Transport;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+
+/**
+ * The thread that owns a node and its sockets. Each turn reads every ready socket, runs the timers and the workers'
+ * completions, and then flushes once, so a busier node makes larger batches by itself.
+ *
+ * <p>Netty logs an exception and carries on, which a node must never do. So every call into the node goes through
+ * {@link #guard}, and after the first failure nothing does.
+ */
+public final class NodeLoop extends SingleThreadIoEventLoop {
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    private Runnable flush = () -> {};
+    private LongConsumer turnNanos = nanos -> {};
+    private boolean busy;
+    private long busySince;
+
+    public NodeLoop() {
+        super(null, new DefaultThreadFactory("lhstore-loop", true), Transport.ioHandlers());
+    }
+
+    /** From this loop's thread: what ends each turn that did something, and who is told how long the turn took. */
+    public void endTurnsWith(Runnable flush, LongConsumer turnNanos) {
+        this.flush = flush;
+        this.turnNanos = turnNanos;
+    }
+
+    /** From this loop's thread. */
+    public void guard(Runnable call) {
+        if (stopped.isDone()) {
+            return;
+        }
+        if (!busy) {
+            busy = true;
+            busySince = System.nanoTime();
+        }
+        try {
+            call.run();
+        } catch (Throwable failure) {
+            stopped.completeExceptionally(failure);
+        }
+    }
+
+    /** Complete it, from any thread, to stop the node. */
+    public CompletableFuture<Void> stopped() {
+        return stopped;
+    }
+
+    @Override
+    protected int runIo() {
+        if (busy) {
+            guard(flush);
+            busy = false;
+            turnNanos.accept(System.nanoTime() - busySince);
+        }
+        return super.runIo();
+    }
+}

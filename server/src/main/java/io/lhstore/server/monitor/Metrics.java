@@ -1,0 +1,132 @@
+package io.lhstore.server.monitor;
+
+import io.lhstore.core.io.Workers.Lane;
+import io.lhstore.protocol.wire.NodeInfo;
+import io.lhstore.protocol.wire.Request.OperationCase;
+import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.prometheus.metrics.model.snapshots.Unit;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Keeps the timings of a node's process, and joins them with its other figures for Prometheus. Thread-safe. */
+public final class Metrics {
+    private static final String PREFIX = "lhstore_";
+    private static final String COUNTER_SUFFIX = "_total";
+    private static final long STALL_NANOS = Duration.ofMillis(100).toNanos();
+
+    private final Histogram turns = timings(
+                    "loop_turn", "Turns of the node's thread. All requests wait for a long one.")
+            .build();
+    private final Histogram work = timings("disk_work", "Calls to the disk. In the lane `log`, each is one fsync.")
+            .labelNames("lane")
+            .build();
+    private final Histogram requests = timings("request", "A sample of clients' requests, from arrival to answer.")
+            .labelNames("operation")
+            .build();
+    private final Map<Enum<?>, DistributionDataPoint> byLabel = new ConcurrentHashMap<>();
+    private final LongAdder stalls = new LongAdder();
+
+    public void turnTook(long nanos) {
+        turns.observe(Unit.nanosToSeconds(nanos));
+        if (nanos > STALL_NANOS) {
+            stalls.increment();
+        }
+    }
+
+    public void workTook(Lane lane, long nanos) {
+        observe(work, lane, nanos);
+    }
+
+    public void requestTook(OperationCase operation, long nanos) {
+        observe(requests, operation, nanos);
+    }
+
+    private void observe(Histogram histogram, Enum<?> label, long nanos) {
+        DistributionDataPoint series = byLabel.get(label);
+        if (series == null) {
+            series = histogram.labelValues(label.name().toLowerCase(Locale.ROOT));
+            byLabel.put(label, series);
+        }
+        series.observe(Unit.nanosToSeconds(nanos));
+    }
+
+    HistogramSnapshot requestTimes() {
+        return requests.collect();
+    }
+
+    MetricSnapshots snapshot(Readings readings) {
+        NodeInfo node = readings.node();
+        Map<String, Number> figures = new TreeMap<>(readings.figures());
+        node.getCountersMap().forEach((name, count) -> figures.put(name + COUNTER_SUFFIX, count));
+        figures.put("healthy", readings.problems().isEmpty() ? 1 : 0);
+        figures.put("replicas", node.getReplicaCount());
+        figures.put("replicas_unproven", readings.unproven());
+        figures.put("replicas_leaderless", readings.leaderless());
+        figures.put("leaders", node.getLeaderCount());
+        figures.put("locks", node.getLockCount());
+        figures.put("data_bytes", node.getBytes());
+        figures.put("log_retained_bytes", node.getLogBytes());
+        figures.put("disk_full", node.getDiskFull() ? 1 : 0);
+        figures.put("table_version", node.getTableVersion());
+        figures.put("loop_stalls_total", stalls.sum());
+        addProcess(figures);
+        MetricSnapshots.Builder all = MetricSnapshots.builder()
+                .metricSnapshot(turns.collect())
+                .metricSnapshot(work.collect())
+                .metricSnapshot(requests.collect());
+        figures.forEach((name, value) -> all.metricSnapshot(single(PREFIX + name, value.doubleValue())));
+        return all.build();
+    }
+
+    private static void addProcess(Map<String, Number> figures) {
+        figures.put(
+                "heap_used_bytes",
+                ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed());
+        long collecting = ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                .sum();
+        figures.put("gc_seconds_total", Unit.millisToSeconds(collecting));
+        ProcessHandle.current()
+                .info()
+                .totalCpuDuration()
+                .ifPresent(cpu -> figures.put("cpu_seconds_total", Unit.nanosToSeconds(cpu.toNanos())));
+    }
+
+    private static MetricSnapshot single(String name, double value) {
+        if (name.endsWith(COUNTER_SUFFIX)) {
+            return CounterSnapshot.builder()
+                    .name(name.substring(0, name.length() - COUNTER_SUFFIX.length()))
+                    .dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
+                            .value(value)
+                            .build())
+                    .build();
+        }
+        return GaugeSnapshot.builder()
+                .name(name)
+                .dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder()
+                        .value(value)
+                        .build())
+                .build();
+    }
+
+    private static Histogram.Builder timings(String name, String help) {
+        return Histogram.builder()
+                .name(PREFIX + name + "_seconds")
+                .help(help)
+                .withoutExemplars()
+                .classicOnly()
+                .classicUpperBounds(.0001, .00025, .0005, .001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5);
+    }
+}

@@ -1,0 +1,39 @@
+package io.lhstore.server.monitor;
+
+import io.lhstore.protocol.wire.NodeInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** A node at one moment. Of the network's and storage's {@code figures}, counters end in {@code _total}. */
+public record Readings(NodeInfo node, Map<String, Long> figures) {
+    /** What is wrong with this node itself. Another node's trouble counts only where it leaves a group leaderless. */
+    List<String> problems() {
+        List<String> problems = new ArrayList<>();
+        if (node.getMember().getId() == 0) {
+            problems.add("not in a cluster yet");
+        }
+        if (node.getDiskFull()) {
+            problems.add("the disk is full");
+        }
+        if (unproven() > 0) {
+            problems.add(unproven() + " replicas are still catching up");
+        }
+        if (leaderless() > 0) {
+            problems.add(leaderless() + " replicas know no leader");
+        }
+        return problems;
+    }
+
+    long unproven() {
+        return node.getReplicasList().stream()
+                .filter(replica -> !replica.getProven())
+                .count();
+    }
+
+    long leaderless() {
+        return node.getReplicasList().stream()
+                .filter(replica -> replica.getLeader() == 0)
+                .count();
+    }
+}

@@ -1,0 +1,220 @@
+package io.lhstore.server.net;
+
+import io.lhstore.client.net.FrameDecoder;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.IOException;
+import java.util.function.ObjLongConsumer;
+import javax.net.ssl.SSLException;
+
+/** One connection that carries frames, to a client or a peer: its rights, its share of memory and its signs of life. */
+final class Connection extends ChannelInboundHandlerAdapter {
+    private static final Frame KEEP_ALIVE = Frame.getDefaultInstance();
+    /** In sweeps, not by the clock, so that a pause of this node is not blamed on the others. */
+    private static final int SILENT_PEER_SWEEPS = 4;
+
+    private static final int STALLED_FRAME_SWEEPS = 10;
+    private static final int UNUSED_PEER_SWEEPS = 60;
+
+    final long number;
+    private final NettyNetwork network;
+    private final Traffic traffic;
+    private final Role role;
+    private final RequestTimer timer;
+
+    @SuppressWarnings("NullAway.Init") // Set when the handler joins its pipeline, before any other call.
+    private Channel channel;
+
+    @SuppressWarnings("NullAway.Init")
+    private FrameDecoder decoder;
+
+    private boolean toPeer;
+    private boolean unflushed;
+    private long unfinishedBytes;
+    private long queuedBytes;
+    private int sweepsSinceRead;
+    private int sweepsSinceWrite;
+    private int sweepsSinceUse;
+
+    Connection(
+            long number,
+            NettyNetwork network,
+            Traffic traffic,
+            Role role,
+            ObjLongConsumer<Request.OperationCase> requestNanos) {
+        this.number = number;
+        this.network = network;
+        this.traffic = traffic;
+        this.role = role;
+        this.timer = new RequestTimer(requestNanos);
+    }
+
+    boolean isOpen() {
+        return channel.isActive();
+    }
+
+    void joinPeer() {
+        toPeer = true;
+    }
+
+    /** Drops the frame if too much is waiting already. An empty queue takes a frame of any size. */
+    void write(Frame frame) {
+        if (queuedBytes > traffic.limitBytes / 2 || (queuedBytes > 0 && traffic.queuedBytes > traffic.limitBytes)) {
+            traffic.framesDropped++;
+            return;
+        }
+        int bytes = frame.getSerializedSize();
+        queuedBytes += bytes;
+        traffic.queuedBytes += bytes;
+        sweepsSinceWrite = 0;
+        if (bytes > 0) {
+            sweepsSinceUse = 0;
+        }
+        timer.answered(frame);
+        channel.write(frame).addListener(written -> {
+            queuedBytes -= bytes;
+            traffic.queuedBytes -= bytes;
+            if (!written.isSuccess()) {
+                fail(written.cause());
+            }
+        });
+        if (!unflushed) {
+            unflushed = true;
+            network.flushLater(this);
+        }
+    }
+
+    void flush() {
+        unflushed = false;
+        channel.flush();
+    }
+
+    /** Once a second. */
+    void sweep() {
+        sweepsSinceRead++;
+        timer.sweep();
+        if (unfinishedBytes > 0 && sweepsSinceRead > STALLED_FRAME_SWEEPS) {
+            refuse("it stopped in the middle of a frame");
+        } else if (toPeer) {
+            if (sweepsSinceRead > SILENT_PEER_SWEEPS || ++sweepsSinceUse > UNUSED_PEER_SWEEPS) {
+                close();
+            } else if (sweepsSinceWrite++ > 0) {
+                write(KEEP_ALIVE);
+            }
+        }
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        channel = context.channel();
+        decoder = context.pipeline().get(FrameDecoder.class);
+        network.opened(this);
+        channel.closeFuture().addListener(closed -> {
+            traffic.unfinishedBytes -= unfinishedBytes;
+            unfinishedBytes = 0;
+            network.closed(this);
+        });
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        Frame frame = (Frame) message;
+        if (!isOpen() || frame.equals(KEEP_ALIVE)) {
+            return;
+        }
+        sweepsSinceUse = 0;
+        if (!role.maySend(frame)) {
+            refuse("it sent what only a node may send, with the " + role + " certificate");
+        } else if (!frame.getCaller().isEmpty()) {
+            network.calledBy(frame.getCaller(), this);
+        } else {
+            if (!toPeer) {
+                timer.asked(frame);
+            }
+            network.deliver(number, role == Role.CLIENT ? withoutForbidden(frame) : frame);
+        }
+    }
+
+    private Frame withoutForbidden(Frame frame) {
+        if (frame.getRequestsList().stream().allMatch(role::mayAsk)) {
+            return frame;
+        }
+        Frame.Builder allowed = frame.toBuilder().clearRequests();
+        Frame.Builder refusals = Frame.newBuilder();
+        for (Request request : frame.getRequestsList()) {
+            if (role.mayAsk(request)) {
+                allowed.addRequests(request);
+            } else {
+                refusals.addResponses(Response.newBuilder()
+                        .setId(request.getId())
+                        .setCode(Response.Code.FORBIDDEN)
+                        .setDetail("this needs the admin certificate, not the client one"));
+            }
+        }
+        write(refusals.build());
+        return allowed.build();
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (!isOpen()) {
+            return;
+        }
+        sweepsSinceRead = 0;
+        long growth = decoder.heldBytes() - unfinishedBytes;
+        unfinishedBytes += growth;
+        traffic.unfinishedBytes += growth;
+        // Peers get more room, so that clients cannot starve replication.
+        if (growth > 0 && traffic.unfinishedBytes > traffic.limitBytes * (toPeer ? 2 : 1)) {
+            refuse("unfinished frames fill this node's buffers");
+        }
+    }
+
+    /** A client that does not take its answers gets to ask nothing more. Two peers doing that would deadlock. */
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        channel.config().setAutoRead(toPeer || channel.isWritable());
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof SslHandshakeCompletionEvent handshake && !handshake.isSuccess()) {
+            fail(handshake.cause());
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof CorruptedFrameException && !toPeer) {
+            // This carries the preamble, from which another version of the client can name the mismatch.
+            write(KEEP_ALIVE);
+            flush();
+        }
+        fail(cause);
+    }
+
+    private void fail(Throwable cause) {
+        boolean otherSideLeft = cause instanceof IOException && !(cause instanceof SSLException);
+        if (otherSideLeft) {
+            close();
+        } else if (isOpen()) {
+            refuse(String.valueOf(cause.getMessage()));
+        }
+    }
+
+    private void refuse(String reason) {
+        traffic.refused(channel.remoteAddress(), reason);
+        close();
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing is left to do if closing fails.
+    void close() {
+        channel.close();
+    }
+}

@@ -1,0 +1,188 @@
+package io.lhstore.server.net;
+
+import io.lhstore.client.net.Address;
+import io.lhstore.client.net.FrameDecoder;
+import io.lhstore.client.net.FrameEncoder;
+import io.lhstore.client.net.Transport;
+import io.lhstore.core.io.Network;
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.server.loop.NodeLoop;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's sockets, on the node's own thread. Nothing reaches a socket before {@link #flush}. */
+public final class NettyNetwork implements Network {
+    private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
+    private static final WriteBufferWaterMark STOP_READING =
+            new WriteBufferWaterMark(Limits.FRAME_TARGET_BYTES, 2 * Limits.FRAME_TARGET_BYTES);
+
+    private final NodeLoop loop;
+    private final NetworkConfig config;
+    private final ObjLongConsumer<Request.OperationCase> requestNanos;
+    private final Traffic traffic;
+    private final LongObjectMap<Connection> connections = new LongObjectHashMap<>();
+    private final Map<String, Peer> peers = new HashMap<>();
+    private final Queue<Connection> unflushed = new ArrayDeque<>();
+    private ObjLongConsumer<Frame> receiver = (frame, connection) -> {};
+    private long lastNumber;
+    private int accepted;
+
+    public NettyNetwork(NodeLoop loop, NetworkConfig config, ObjLongConsumer<Request.OperationCase> requestNanos) {
+        this.loop = loop;
+        this.config = config;
+        this.requestNanos = requestNanos;
+        this.traffic = new Traffic(config.bufferBytes());
+    }
+
+    /** Opens the port. A connection that turns out to be HTTP is handed to {@code http}. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The sweep runs until the loop ends, and its failures stop the node.
+    public ChannelFuture listen(ObjLongConsumer<Frame> receiver, Consumer<ChannelPipeline> http) {
+        this.receiver = receiver;
+        loop.scheduleWithFixedDelay(() -> loop.guard(this::sweep), 1, 1, TimeUnit.SECONDS);
+        return new ServerBootstrap()
+                .group(loop)
+                .channel(Transport.serverChannel())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, STOP_READING)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        accept(channel, http);
+                    }
+                })
+                .bind(config.listen().resolve());
+    }
+
+    @Override
+    public void send(String address, Frame frame) {
+        peer(address).send(frame);
+    }
+
+    @Override
+    public void reply(long connection, Frame frame) {
+        Connection open = connections.get(connection);
+        if (open != null) {
+            open.write(frame);
+        }
+    }
+
+    /** One write for each connection that has frames. */
+    public void flush() {
+        for (Connection connection; (connection = unflushed.poll()) != null; ) {
+            connection.flush();
+        }
+    }
+
+    public Map<String, Long> metrics() {
+        return traffic.metrics(connections.size());
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing is left to do if closing fails.
+    private void accept(Channel channel, Consumer<ChannelPipeline> http) {
+        if (accepted >= config.maxConnections()) {
+            traffic.refused(channel.remoteAddress(), "this node has its limit of " + accepted + " connections");
+            channel.close();
+            return;
+        }
+        accepted++;
+        channel.closeFuture().addListener(closed -> accepted--);
+        Transport.tune(channel);
+        if (config.tls() != null) {
+            channel.pipeline().addLast(config.tls().accepting(channel.alloc()));
+        }
+        channel.pipeline()
+                .addLast(new Reception(
+                        traffic,
+                        http,
+                        (pipeline, role) ->
+                                pipeline.addLast(new FrameEncoder(), new FrameDecoder(), newConnection(role))));
+    }
+
+    /** The callback gets null if the node cannot be reached. */
+    void dial(String address, Consumer<@Nullable Connection> ended) {
+        Address target;
+        try {
+            target = Address.parse(address);
+        } catch (IllegalArgumentException e) {
+            // Addresses arrive in frames, so a bad one is the sender's fault and must not stop this node.
+            traffic.refused(address, String.valueOf(e.getMessage()));
+            ended.accept(null);
+            return;
+        }
+        // TLS accepts only a node's certificate from the listening side.
+        Connection connection = newConnection(Role.NODE);
+        Transport.connect(loop, target, config.tls(), connection)
+                .addListener(dial -> loop.guard(() -> {
+                    if (dial.isSuccess()) {
+                        connection.joinPeer();
+                        connection.write(Frame.newBuilder()
+                                .setCaller(config.advertise().toString())
+                                .build());
+                        ended.accept(connection);
+                    } else {
+                        LOG.debug("cannot reach {}", address, dial.cause());
+                        ended.accept(null);
+                    }
+                }));
+    }
+
+    void calledBy(String address, Connection connection) {
+        connection.joinPeer();
+        loop.guard(() -> peer(address).accept(connection));
+    }
+
+    void deliver(long connection, Frame frame) {
+        loop.guard(() -> receiver.accept(frame, connection));
+    }
+
+    void flushLater(Connection connection) {
+        unflushed.add(connection);
+    }
+
+    void opened(Connection connection) {
+        connections.put(connection.number, connection);
+    }
+
+    void closed(Connection connection) {
+        connections.remove(connection.number);
+    }
+
+    private Connection newConnection(Role role) {
+        return new Connection(++lastNumber, this, traffic, role, requestNanos);
+    }
+
+    private Peer peer(String address) {
+        Peer peer = peers.get(address);
+        if (peer == null) {
+            peer = new Peer(config.advertise().toString(), address, this, traffic);
+            peers.put(address, peer);
+        }
+        return peer;
+    }
+
+    private void sweep() {
+        traffic.sweep();
+        List.copyOf(connections.values()).forEach(Connection::sweep);
+        peers.values().removeIf(Peer::isIdle);
+    }
+}

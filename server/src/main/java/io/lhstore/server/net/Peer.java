@@ -1,0 +1,93 @@
+package io.lhstore.server.net;
+
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.wire.Frame;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The way to one other node. Either of the two may open the connection, and both send on it, so acknowledgements ride
+ * with data. If both open one, both use that of the lower address, and the other falls idle and is closed.
+ */
+final class Peer {
+    private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private final String address;
+    private final boolean prefersDialed;
+    private final NettyNetwork network;
+    private final Traffic traffic;
+    private final List<Frame> waiting = new ArrayList<>();
+    private long waitingBytes;
+    private @Nullable Connection dialed;
+    private @Nullable Connection accepted;
+    private boolean dialing;
+    private long lastDial = System.nanoTime() - REDIAL_NANOS;
+
+    Peer(String self, String address, NettyNetwork network, Traffic traffic) {
+        this.address = address;
+        this.prefersDialed = self.compareTo(address) < 0;
+        this.network = network;
+        this.traffic = traffic;
+    }
+
+    void send(Frame frame) {
+        Connection connection = best();
+        if (connection != null) {
+            connection.write(frame);
+            return;
+        }
+        boolean dial = !dialing && System.nanoTime() - lastDial >= REDIAL_NANOS;
+        if ((dial || dialing) && waitingBytes < Limits.FRAME_TARGET_BYTES) {
+            waiting.add(frame);
+            waitingBytes += frame.getSerializedSize();
+        } else {
+            traffic.framesDropped++;
+        }
+        if (dial) {
+            dialing = true;
+            lastDial = System.nanoTime();
+            network.dial(address, this::dialEnded);
+        }
+    }
+
+    /** A node calls again only once it has lost its earlier connection, which may still look open from here. */
+    void accept(Connection connection) {
+        if (accepted != null && accepted.number != connection.number) {
+            accepted.close();
+        }
+        accepted = connection;
+        sendWaiting();
+    }
+
+    boolean isIdle() {
+        return !dialing && best() == null;
+    }
+
+    private void dialEnded(@Nullable Connection connection) {
+        dialing = false;
+        dialed = connection;
+        sendWaiting();
+    }
+
+    private void sendWaiting() {
+        Connection connection = best();
+        if (connection == null) {
+            traffic.framesDropped += waiting.size();
+        } else {
+            waiting.forEach(connection::write);
+        }
+        waiting.clear();
+        waitingBytes = 0;
+    }
+
+    private @Nullable Connection best() {
+        Connection first = prefersDialed ? dialed : accepted;
+        if (first != null && first.isOpen()) {
+            return first;
+        }
+        Connection second = prefersDialed ? accepted : dialed;
+        return second != null && second.isOpen() ? second : null;
+    }
+}

@@ -1,0 +1,98 @@
+package io.lhstore.server.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.security.cert.X509Certificate;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds an accepted connection until its first byte, which comes after any TLS handshake. That byte tells HTTP from
+ * frames, so the one port, and the one rule about who may use it, serves both.
+ */
+final class Reception extends ChannelInboundHandlerAdapter {
+    private static final int PATIENCE_SECONDS = 60;
+
+    private final Traffic traffic;
+    private final Consumer<ChannelPipeline> http;
+    private final BiConsumer<ChannelPipeline, Role> frames;
+
+    @SuppressWarnings("NullAway.Init") // Set when the handler joins its pipeline, before any other call.
+    private Future<?> deadline;
+
+    Reception(Traffic traffic, Consumer<ChannelPipeline> http, BiConsumer<ChannelPipeline, Role> frames) {
+        this.traffic = traffic;
+        this.http = http;
+        this.frames = frames;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        deadline = context.executor()
+                .schedule(() -> refuse(context, "it said nothing"), PATIENCE_SECONDS, TimeUnit.SECONDS);
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        deadline.cancel(false);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf bytes = (ByteBuf) message;
+        Optional<Role> role = roleOf(context.pipeline().get(SslHandler.class));
+        if (role.isEmpty()) {
+            bytes.release();
+            refuse(context, "its certificate names no role");
+            return;
+        }
+        if (bytes.getByte(bytes.readerIndex()) == 'G') {
+            http.accept(context.pipeline());
+        } else {
+            frames.accept(context.pipeline(), role.get());
+        }
+        context.pipeline().remove(this);
+        context.fireChannelRead(bytes);
+    }
+
+    private static Optional<Role> roleOf(@Nullable SslHandler tls) {
+        try {
+            return tls == null
+                    ? Optional.of(Role.NODE)
+                    : Role.of((X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
+        } catch (SSLPeerUnverifiedException e) {
+            return Optional.empty();
+        }
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing is left to do if closing fails.
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof IOException && !(cause instanceof SSLException)) {
+            context.close();
+        } else {
+            refuse(
+                    context,
+                    cause.getCause() instanceof NotSslRecordException
+                            ? "it does not use TLS"
+                            : String.valueOf(cause.getMessage()));
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void refuse(ChannelHandlerContext context, String reason) {
+        traffic.refused(context.channel().remoteAddress(), reason);
+        context.close();
+    }
+}

@@ -1,0 +1,50 @@
+package io.lhstore.server.net;
+
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Request;
+import java.security.cert.X509Certificate;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
+
+/** What the holder of a certificate may send. Without TLS, everybody counts as a node. */
+public enum Role {
+    NODE,
+    ADMIN,
+    CLIENT;
+
+    /** The subject of this role's certificates. */
+    public X500Principal subject() {
+        return new X500Principal("CN=" + this + ",O=lhstore");
+    }
+
+    static Optional<Role> of(X509Certificate certificate) {
+        return Stream.of(values())
+                .filter(role -> role.subject().equals(certificate.getSubjectX500Principal()))
+                .findFirst();
+    }
+
+    /** Only a node may send more than the cluster's id and requests that nobody has forwarded. */
+    boolean maySend(Frame frame) {
+        if (this == NODE) {
+            return true;
+        }
+        // Comparing sizes also covers every field that is added to a frame later.
+        Frame plain = Frame.newBuilder()
+                .setCluster(frame.getCluster())
+                .addAllRequests(frame.getRequestsList())
+                .build();
+        return plain.getSerializedSize() == frame.getSerializedSize()
+                && frame.getRequestsList().stream().allMatch(request -> request.getForwards() == 0);
+    }
+
+    boolean mayAsk(Request request) {
+        return this != CLIENT || !request.hasAdmin();
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,45 @@
+package io.lhstore.server.net;
+
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What all of a node's connections hold and have refused. */
+final class Traffic {
+    private static final Logger LOG = LoggerFactory.getLogger(Traffic.class);
+    private static final int WARNINGS_PER_SWEEP = 5;
+
+    /** The limit of each of {@link #unfinishedBytes} and {@link #queuedBytes}. */
+    final long limitBytes;
+
+    long unfinishedBytes;
+    long queuedBytes;
+    long framesDropped;
+    private long connectionsRefused;
+    private int warnings;
+
+    Traffic(long bufferBytes) {
+        limitBytes = bufferBytes / 2;
+    }
+
+    /** Strangers choose how often this happens, so the log gets only a few lines a second. */
+    void refused(Object remote, String reason) {
+        connectionsRefused++;
+        if (warnings++ < WARNINGS_PER_SWEEP) {
+            LOG.warn("closed the connection with {}: {}", remote, reason);
+        }
+    }
+
+    void sweep() {
+        warnings = 0;
+    }
+
+    Map<String, Long> metrics(long connections) {
+        return Map.of(
+                "connections", connections,
+                "connections_refused_total", connectionsRefused,
+                "frames_dropped_total", framesDropped,
+                "network_queued_bytes", queuedBytes,
+                "network_unfinished_bytes", unfinishedBytes);
+    }
+}

@@ -1,0 +1,189 @@
+package io.lhstore.server.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.client.net.Address;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Request;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.SocketException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class NetworkTest {
+    private static final Frame NOTE = Frame.newBuilder().setFrom(7).build();
+    private static final Frame MEGABYTE = Frame.newBuilder()
+            .addRequests(Request.newBuilder().setId(1).setKey(ByteString.copyFrom(new byte[1 << 20])))
+            .build();
+
+    @Test
+    void twoNodesShareOneConnection() throws Exception {
+        try (Endpoint a = new Endpoint(null);
+                Endpoint b = new Endpoint(null)) {
+            a.send("localhost:" + b.address.port(), NOTE);
+            assertThat(b.received.take()).isEqualTo(NOTE);
+            b.send(a.address, NOTE);
+            assertThat(a.received.take()).isEqualTo(NOTE);
+            assertThat(a.metric("connections")).isOne();
+        }
+    }
+
+    @Test
+    void aPeerIsReachedAgainAfterItRestarts() throws Exception {
+        Address address = Endpoint.freeAddress();
+        try (Endpoint a = new Endpoint(null)) {
+            for (int boot = 0; boot < 3; boot++) {
+                a.send(address, NOTE);
+                try (Endpoint b = new Endpoint(address, null, 10)) {
+                    await().until(() -> {
+                        a.send(address, NOTE);
+                        return NOTE.equals(b.received.poll());
+                    });
+                }
+            }
+        }
+    }
+
+    @Test
+    void aSilentConnectionIsReplacedAndAQuietOneIsKept() throws Exception {
+        try (Endpoint a = new Endpoint(null);
+                Endpoint quiet = new Endpoint(null);
+                ServerSocket silent = new ServerSocket(0, 5, InetAddress.getLoopbackAddress())) {
+            a.send(quiet.address, NOTE);
+            String address = "127.0.0.1:" + silent.getLocalPort();
+            a.send(address, NOTE);
+            try (Caller first = new Caller(silent.accept())) {
+                assertThat(first.isCutOff()).isTrue();
+            }
+            a.send(address, NOTE);
+            try (Caller second = new Caller(silent.accept())) {
+                assertThat(second.receive().getCaller()).isEqualTo(a.address.toString());
+                assertThat(second.receive()).isEqualTo(NOTE);
+            }
+            assertThat(quiet.metric("connections")).isOne();
+            assertThat(quiet.received).containsExactly(NOTE);
+        }
+    }
+
+    @Test
+    void aPeerThatReadsNothingTakesBoundedMemoryAndDelaysNobody() throws Exception {
+        try (Endpoint a = new Endpoint(null);
+                Endpoint b = new Endpoint(null);
+                ServerSocket paused = new ServerSocket(0, 5, InetAddress.getLoopbackAddress())) {
+            for (int i = 0; i < 200; i++) {
+                a.send("127.0.0.1:" + paused.getLocalPort(), MEGABYTE);
+                assertThat(a.metric("network_queued_bytes")).isLessThan(Endpoint.BUFFER_BYTES / 2);
+            }
+            assertThat(a.metric("frames_dropped_total")).isGreaterThan(100);
+            a.send(b.address, NOTE);
+            assertThat(b.received.take()).isEqualTo(NOTE);
+        }
+    }
+
+    @Test
+    void aClientThatReadsLateIsHeldBackAndLosesNothing() throws Exception {
+        try (Endpoint node = new Endpoint(null);
+                Caller client = new Caller(node.address).greet()) {
+            CompletableFuture<Void> sending = new CompletableFuture<>();
+            Thread.ofVirtual().start(() -> {
+                try {
+                    for (int i = 0; i < 100; i++) {
+                        client.send(MEGABYTE);
+                    }
+                    sending.complete(null);
+                } catch (Exception e) {
+                    sending.completeExceptionally(e);
+                }
+            });
+            await().until(() -> node.metric("network_queued_bytes") > 1 << 20);
+            assertThat(sending).isNotDone();
+            for (int i = 0; i < 100; i++) {
+                assertThat(client.receive().getResponses(0).getValue().size()).isEqualTo(1 << 20);
+            }
+            sending.get(10, TimeUnit.SECONDS);
+            assertThat(node.metric("frames_dropped_total")).isZero();
+        }
+    }
+
+    @Test
+    void unfinishedFramesTakeBoundedMemory() throws Exception {
+        byte[] half = Arrays.copyOf(Caller.framed(MEGABYTE.toByteArray()), 1 << 19);
+        List<Caller> callers = new ArrayList<>();
+        try (Endpoint node = new Endpoint(null)) {
+            for (int i = 0; i < 60; i++) {
+                Caller caller = new Caller(node.address).greet();
+                callers.add(caller);
+                try {
+                    caller.send(half);
+                } catch (SocketException e) {
+                    assertThat(node.metric("connections_refused_total")).isPositive();
+                }
+                assertThat(node.metric("network_unfinished_bytes")).isLessThanOrEqualTo(Endpoint.BUFFER_BYTES / 2);
+            }
+            assertAnswers(node);
+            for (Caller caller : callers) {
+                caller.close();
+            }
+            await().until(() -> node.metric("network_unfinished_bytes") == 0);
+        }
+    }
+
+    @Test
+    void connectionsOverTheLimitAreClosed() throws Exception {
+        try (Endpoint node = new Endpoint(Endpoint.freeAddress(), null, 1)) {
+            try (Caller first = new Caller(node.address).greet();
+                    Caller second = new Caller(node.address)) {
+                assertThat(second.isCutOff()).isTrue();
+                assertThat(first.send(Caller.ping(1)).receive().getResponsesCount())
+                        .isOne();
+            }
+            await().atMost(Duration.ofSeconds(10)).ignoreExceptions().untilAsserted(() -> assertAnswers(node));
+        }
+    }
+
+    @Test
+    void badBytesCostTheirConnectionOnly() throws Exception {
+        byte[] wrongChecksum = Caller.framed(NOTE.toByteArray());
+        wrongChecksum[5] ^= 1;
+        List<byte[]> bad = List.of(
+                wrongChecksum,
+                Caller.framed(new byte[] {(byte) 0xff, (byte) 0xff}),
+                ByteBuffer.allocate(8).putInt(-1).array());
+        try (Endpoint node = new Endpoint(null)) {
+            for (byte[] bytes : bad) {
+                try (Caller caller = new Caller(node.address).greet().send(bytes)) {
+                    assertThat(caller.isCutOff()).isTrue();
+                }
+            }
+            assertThat(node.received).isEmpty();
+            node.send("not an address", NOTE);
+            assertAnswers(node);
+        }
+    }
+
+    @Test
+    void anotherVersionIsToldOurs() throws Exception {
+        try (Endpoint node = new Endpoint(null);
+                Caller caller = new Caller(node.address).send(new byte[] {'L', 'H', 'S', 'T', 0, 0, 0, 2})) {
+            assertThat(caller.receive()).isEqualTo(Frame.getDefaultInstance());
+            assertThat(caller.isCutOff()).isTrue();
+        }
+    }
+
+    private static void assertAnswers(Endpoint node) throws Exception {
+        try (Caller caller = new Caller(node.address).greet().send(Caller.ping(9))) {
+            assertThat(caller.receive().getResponses(0).getId()).isEqualTo(9);
+        }
+    }
+}

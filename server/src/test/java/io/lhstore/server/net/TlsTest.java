@@ -1,0 +1,231 @@
+package io.lhstore.server.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.lhstore.client.net.Address;
+import io.lhstore.client.net.Tls;
+import io.lhstore.client.net.Transport;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.PeerMessage;
+import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.server.Certificates;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+@Timeout(60)
+class TlsTest {
+    private static final Duration YEAR = Duration.ofDays(365);
+    private static final Frame DRAIN = Frame.newBuilder()
+            .addRequests(Request.newBuilder()
+                    .setId(1)
+                    .setAdmin(AdminRequest.newBuilder().setDrain(1)))
+            .build();
+
+    private final EventLoopGroup loops = Transport.newLoops(1, "test");
+
+    @TempDir
+    Path folder;
+
+    private Path ours;
+    private Endpoint node;
+
+    @BeforeEach
+    void start() throws IOException {
+        ours = folder.resolve("ours");
+        Certificates.create(ours, List.of(), YEAR);
+        node = new Endpoint(Tls.load(ours.resolve("node")));
+    }
+
+    @AfterEach
+    void stop() {
+        node.close();
+        loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    @Test
+    void eachRoleIsServed() throws Exception {
+        for (String role : List.of("node", "admin", "client")) {
+            assertThat(ask(node.address, ours.resolve(role), Caller.ping(1))
+                            .join()
+                            .getResponsesCount())
+                    .isOne();
+        }
+        try (Endpoint peer = new Endpoint(Tls.load(ours.resolve("node")))) {
+            Frame raft = Frame.newBuilder()
+                    .addRaft(RaftMessage.newBuilder().setTerm(1))
+                    .build();
+            node.send(peer.address, raft);
+            assertThat(peer.received.take()).isEqualTo(raft);
+        }
+    }
+
+    @Test
+    void plainTextIsRefused() throws Exception {
+        try (Caller caller = new Caller(node.address).greet()) {
+            assertThat(caller.isCutOff()).isTrue();
+        }
+        assertRefusedOne();
+    }
+
+    @Test
+    void noCertificateIsRefused() throws Exception {
+        KeyStore authority = KeyStore.getInstance("PKCS12");
+        authority.load(null, null);
+        try (var pem = Files.newInputStream(ours.resolve("client/ca.crt"))) {
+            authority.setCertificateEntry(
+                    "ca", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+        }
+        TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+        trust.init(authority);
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, trust.getTrustManagers(), null);
+        try (Caller caller = new Caller(context.getSocketFactory().createSocket("127.0.0.1", node.address.port()))) {
+            assertThatThrownBy(() -> caller.greet().send(Caller.ping(1)).receive())
+                    .isInstanceOf(IOException.class);
+        }
+        assertRefusedOne();
+    }
+
+    @Test
+    void anotherClustersCertificateIsRefused() throws Exception {
+        Path theirs = folder.resolve("theirs");
+        Certificates.create(theirs, List.of(), YEAR);
+        assertThatThrownBy(ask(node.address, theirs.resolve("node"), Caller.ping(1))::join)
+                .as("by a caller that does not know our authority")
+                .hasMessageContaining("PKIX");
+        Files.copy(ours.resolve("node/ca.crt"), theirs.resolve("node/ca.crt"), StandardCopyOption.REPLACE_EXISTING);
+        assertThatThrownBy(ask(node.address, theirs.resolve("node"), Caller.ping(1))::join)
+                .as("by our node")
+                .hasMessageContaining("certificate");
+        assertThat(node.received).isEmpty();
+    }
+
+    @Test
+    void anExpiredCertificateIsRefusedAndARenewedOneIsServed() throws Exception {
+        Files.move(ours.resolve("client"), folder.resolve("first"));
+        Certificates.create(ours, List.of(), Duration.ofHours(-1));
+        assertThatThrownBy(ask(node.address, ours.resolve("client"), Caller.ping(1))::join)
+                .hasMessageContaining("certificate");
+        assertRefusedOne();
+
+        Files.move(ours.resolve("client"), folder.resolve("second"));
+        assertThat(Certificates.create(ours, List.of(), YEAR)).containsExactly(ours.resolve("client"));
+        assertThat(ask(node.address, ours.resolve("client"), Caller.ping(1))
+                        .join()
+                        .getResponsesCount())
+                .isOne();
+    }
+
+    static Stream<Frame.Builder> onlyForNodes() {
+        return Stream.of(
+                Frame.newBuilder().addRaft(RaftMessage.getDefaultInstance()),
+                Frame.newBuilder().addPeer(PeerMessage.getDefaultInstance()),
+                Frame.newBuilder().addResponses(Response.getDefaultInstance()),
+                Frame.newBuilder().setCaller("127.0.0.1:1"),
+                Caller.ping(1).toBuilder().setFrom(1),
+                Caller.ping(1).toBuilder().setBuckets(1),
+                Caller.ping(1).toBuilder().setTableVersion(1),
+                Frame.newBuilder().addRequests(Request.newBuilder().setId(1).setForwards(1)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("onlyForNodes")
+    void theWrongRoleIsRefused(Frame.Builder frame) {
+        for (String role : List.of("client", "admin")) {
+            assertThatThrownBy(ask(node.address, ours.resolve(role), frame.build())::join)
+                    .hasMessageContaining("closed");
+        }
+        assertThat(node.metric("connections_refused_total")).isEqualTo(2);
+        assertThat(node.received).isEmpty();
+    }
+
+    @Test
+    void adminRequestsNeedTheAdminCertificate() {
+        Frame refusal = ask(node.address, ours.resolve("client"), DRAIN).join();
+        assertThat(refusal.getResponses(0).getCode()).isEqualTo(Response.Code.FORBIDDEN);
+        assertThat(node.received).allMatch(frame -> frame.getRequestsCount() == 0);
+        Frame answer = ask(node.address, ours.resolve("admin"), DRAIN).join();
+        assertThat(answer.getResponses(0).getCode()).isEqualTo(Response.Code.OK);
+    }
+
+    @Test
+    void aClientCannotPoseAsANode() throws Exception {
+        try (Endpoint impostor = new Endpoint(Tls.load(ours.resolve("client")))) {
+            assertThatThrownBy(ask(impostor.address, ours.resolve("admin"), Caller.ping(1))::join)
+                    .hasMessageContaining("server authentication");
+            node.send(impostor.address, Caller.ping(1));
+            assertRefusedOne();
+            assertThat(impostor.received).isEmpty();
+        }
+    }
+
+    @Test
+    void keysArePrivateAndNeverReplaced() throws Exception {
+        for (String key : List.of("authority/ca.key", "node/tls.key", "client/browser.p12")) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(ours.resolve(key))))
+                    .isEqualTo("rw-------");
+        }
+        assertThatThrownBy(() -> Certificates.create(ours, List.of(), YEAR)).hasMessageContaining("already");
+        Files.move(ours.resolve("authority"), folder.resolve("safe"));
+        Files.move(ours.resolve("admin"), folder.resolve("old"));
+        assertThatThrownBy(() -> Certificates.create(ours, List.of(), YEAR)).hasMessageContaining("back");
+    }
+
+    private void assertRefusedOne() {
+        await().until(() -> node.metric("connections_refused_total") > 0);
+        assertThat(node.received).isEmpty();
+    }
+
+    private CompletableFuture<Frame> ask(Address address, Path identity, Frame frame) {
+        CompletableFuture<Frame> answer = new CompletableFuture<>();
+        var reader = new SimpleChannelInboundHandler<Frame>() {
+            @Override
+            protected void channelRead0(ChannelHandlerContext context, Frame received) {
+                answer.complete(received);
+            }
+
+            @Override
+            public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                answer.completeExceptionally(cause);
+            }
+
+            @Override
+            public void channelInactive(ChannelHandlerContext context) {
+                answer.completeExceptionally(new IOException("closed"));
+            }
+        };
+        Channel channel = Transport.connect(loops, address, Tls.load(identity), reader)
+                .syncUninterruptibly()
+                .channel();
+        channel.writeAndFlush(frame).awaitUninterruptibly();
+        return answer;
+    }
+}

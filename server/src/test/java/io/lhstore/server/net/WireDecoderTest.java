@@ -1,0 +1,99 @@
+package io.lhstore.server.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.client.net.FrameEncoder;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.LogEntry;
+import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.protocol.wire.Request;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.ByteArrayOutputStream;
+import java.util.Collections;
+import java.util.List;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.Combinators;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import net.jqwik.api.constraints.IntRange;
+
+class WireDecoderTest {
+    @Provide
+    Arbitrary<List<Frame>> frames() {
+        Arbitrary<ByteString> bytes =
+                Arbitraries.bytes().array(byte[].class).ofMaxSize(300).map(ByteString::copyFrom);
+        Arbitrary<Request> request = Combinators.combine(Arbitraries.longs(), bytes, bytes)
+                .as((id, key, value) -> Request.newBuilder()
+                        .setId(id)
+                        .setKey(key)
+                        .setPrewrite(Request.Prewrite.newBuilder().setValue(value))
+                        .build());
+        return request.list()
+                .ofMaxSize(4)
+                .map(requests -> Frame.newBuilder().addAllRequests(requests).build())
+                .list()
+                .ofMinSize(1)
+                .ofMaxSize(5);
+    }
+
+    @Property(seed = "1", tries = 300)
+    void framesSurviveBeingCutAnywhere(
+            @ForAll("frames") List<Frame> frames, @ForAll @IntRange(min = 1, max = 999) int piece) {
+        assertThat(WireDecoderFuzzer.decode(encode(frames), piece)).isEqualTo(frames);
+    }
+
+    @Property(seed = "2", tries = 500)
+    void aFlippedBitNeverYieldsAnotherFrame(
+            @ForAll("frames") List<Frame> frames, @ForAll @IntRange(min = 0, max = 1 << 20) int position) {
+        byte[] stream = encode(frames);
+        stream[position / 8 % stream.length] ^= (byte) (1 << (position % 8));
+        List<Frame> decoded = WireDecoderFuzzer.decode(stream, 50);
+        assertThat(decoded).hasSizeLessThan(frames.size()).isEqualTo(frames.subList(0, decoded.size()));
+    }
+
+    @Property(seed = "3", tries = 2000)
+    void anyBytesAreDecodedOrRefused(@ForAll byte[] bytes) {
+        WireDecoderFuzzer.fuzzerTestOneInput(bytes);
+    }
+
+    @Example
+    void aFrameOfMillionsOfEmptyMessagesIsRefusedBeforeItIsParsed() {
+        RaftMessage.Builder nested =
+                RaftMessage.newBuilder().addAllEntries(Collections.nCopies(2_000_000, LogEntry.getDefaultInstance()));
+        assertThat(WireDecoderFuzzer.decode(
+                        encode(List.of(Frame.newBuilder().addRaft(nested).build())), 1 << 20))
+                .isEmpty();
+    }
+
+    @Example
+    void theLongestFramesPassAndLongerOnesAreNotSent() {
+        Request large = Request.newBuilder()
+                .setKey(ByteString.copyFrom(new byte[8 << 20]))
+                .build();
+        Frame.Builder frame = Frame.newBuilder().addAllRequests(Collections.nCopies(3, large));
+        assertThat(WireDecoderFuzzer.decode(encode(List.of(frame.build())), 1 << 20)
+                        .equals(List.of(frame.build())))
+                .isTrue();
+        assertThatThrownBy(() -> encode(List.of(frame.addRequests(large).build())))
+                .hasMessageContaining("limit");
+    }
+
+    private static byte[] encode(List<Frame> frames) {
+        EmbeddedChannel channel = new EmbeddedChannel(new FrameEncoder());
+        ByteArrayOutputStream stream = new ByteArrayOutputStream();
+        for (Frame frame : frames) {
+            channel.writeOutbound(frame);
+            ByteBuf bytes = channel.readOutbound();
+            stream.writeBytes(ByteBufUtil.getBytes(bytes));
+            bytes.release();
+        }
+        return stream.toByteArray();
+    }
+}
