@@ -1,0 +1,17 @@
+package io.lhstore.bench;
+
+import picocli.CommandLine.Command;
+
+/** {@code lhstore bench}. */
+@Command(
+        name = "bench",
+        description = "Runs load with every answer checked.",
+        subcommands = {
+            WorkloadCommand.CrawlCommand.class,
+            WorkloadCommand.HotCommand.class,
+            WorkloadCommand.ReadCommand.class,
+            WorkloadCommand.BankCommand.class,
+            WorkloadCommand.CounterCommand.class,
+            MergeCommand.class
+        })
+public final class BenchCommand {}

@@ -1,0 +1,65 @@
+package io.lhstore.bench;
+
+import io.lhstore.client.Store;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
+/** How every client command reaches a cluster. */
+public final class ClusterOptions {
+    @Option(
+            names = "--cluster",
+            paramLabel = "ADDRESSES",
+            defaultValue = "${env:LHSTORE_CLUSTER:-127.0.0.1:7400}",
+            description = "Some of the nodes, as HOST:PORT with commas. Default: LHSTORE_CLUSTER, or 127.0.0.1:7400.")
+    private String addresses = "";
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "TIME",
+            converter = Durations.class,
+            description = "The deadline of each call, such as 500ms, 10s or 2m. Default: 30s.")
+    private Duration timeout = Duration.ofSeconds(30);
+
+    @Option(
+            names = "--tls",
+            paramLabel = "DIR",
+            defaultValue = "${env:LHSTORE_TLS}",
+            description = "A certificate folder made by `lhstore certs`. Default: LHSTORE_TLS.")
+    private @Nullable Path tls;
+
+    public Store.Builder builder() {
+        Store.Builder builder = Store.builder().addresses(addresses).timeout(timeout);
+        return tls == null ? builder : builder.tls(tls);
+    }
+
+    public Store connect() {
+        return builder().connect();
+    }
+
+    /** Reads 500ms, 10s, 2m, 1h or 7d. A bare number is seconds. */
+    public static final class Durations implements ITypeConverter<Duration> {
+        private static final Pattern FORM = Pattern.compile("(\\d{1,9}(?:\\.\\d+)?)(ms|s|m|h|d|)");
+
+        @Override
+        public Duration convert(String text) {
+            Matcher parts = FORM.matcher(text);
+            if (!parts.matches()) {
+                throw new TypeConversionException("'" + text + "' is not a time such as 500ms, 10s or 2m");
+            }
+            Duration unit = switch (parts.group(2)) {
+                case "ms" -> Duration.ofMillis(1);
+                case "m" -> Duration.ofMinutes(1);
+                case "h" -> Duration.ofHours(1);
+                case "d" -> Duration.ofDays(1);
+                default -> Duration.ofSeconds(1);
+            };
+            return Duration.ofMillis(Math.round(Double.parseDouble(parts.group(1)) * unit.toMillis()));
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package io.lhstore.bench;
+
+import io.lhstore.bench.load.Measurement;
+import io.lhstore.bench.workload.Checks;
+import io.lhstore.bench.workload.Clients;
+import io.lhstore.bench.workload.CrawlAudit;
+import io.lhstore.bench.workload.Verdict;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code bench merge}. */
+@Command(name = "merge", description = "Adds up all shards' result files, and checks their commits against each other.")
+final class MergeCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "FILE", arity = "1..*")
+    private List<Path> paths = List.of();
+
+    @Option(names = "--offline", description = "Don't read the final values from the cluster.")
+    private boolean offline;
+
+    @Option(names = "--json", description = "Report as JSON, with the timeline.")
+    private boolean json;
+
+    @Mixin
+    private ClusterOptions cluster = new ClusterOptions();
+
+    @Spec
+    @SuppressWarnings("NullAway.Init")
+    private CommandSpec spec;
+
+    @Override
+    public Integer call() {
+        List<ResultFile> files = paths.parallelStream().map(ResultFile::read).toList();
+        requireOneWholeRun(files);
+        List<Report> reports = files.stream().map(ResultFile::report).toList();
+        return new Report(
+                        reports.getFirst().workload(),
+                        reports.getFirst().seed(),
+                        Measurement.merge(
+                                reports.stream().map(Report::measurement).toList()),
+                        reports.stream().map(Report::verdict).reduce(checkTogether(files), Verdict::plus))
+                .print(spec.commandLine().getOut(), json);
+    }
+
+    private static void requireOneWholeRun(List<ResultFile> files) {
+        if (files.stream().map(MergeCommand::settings).distinct().count() > 1) {
+            throw new IllegalArgumentException("the files come from runs with different settings");
+        }
+        int count = files.getFirst().shard().count();
+        List<Integer> numbers =
+                files.stream().map(file -> file.shard().number()).sorted().toList();
+        if (!numbers.equals(IntStream.rangeClosed(1, count).boxed().toList())) {
+            throw new IllegalArgumentException("each of " + count + " shards is needed once, but these are " + numbers);
+        }
+    }
+
+    private static List<?> settings(ResultFile file) {
+        ResultFile.Commits commits = file.commits();
+        return List.of(
+                file.report().workload(),
+                file.shard().count(),
+                commits == null ? List.of() : List.of(commits.data(), commits.every()));
+    }
+
+    private Verdict checkTogether(List<ResultFile> files) {
+        ResultFile.Commits first = files.getFirst().commits();
+        if (first == null) {
+            return Verdict.EMPTY;
+        }
+        var checks = new Checks();
+        var audit = new CrawlAudit(first.data(), checks);
+        files.forEach(
+                file -> audit.include(Objects.requireNonNull(file.commits()).ledgers()));
+        if (offline) {
+            audit.checkChains();
+        } else {
+            try (Clients clients = Clients.connect(1, cluster::connect)) {
+                audit.checkAgainst(clients, true);
+            }
+        }
+        return checks.verdict();
+    }
+}

@@ -1,0 +1,80 @@
+package io.lhstore.bench.workload;
+
+import io.lhstore.client.CommitUnknownException;
+import io.lhstore.client.Entry;
+import io.lhstore.client.Key;
+import io.lhstore.client.Snapshot;
+import io.lhstore.client.Store;
+import io.lhstore.client.Transaction;
+import java.nio.charset.StandardCharsets;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** lhstore, reached through one or more clients, each with its own image and connections. */
+public record Clients(List<Store> stores) implements Target, AutoCloseable {
+    private static final byte[] LINK = Dataset.LINK.getBytes(StandardCharsets.UTF_8);
+
+    public Clients {
+        if (stores.isEmpty()) {
+            throw new IllegalArgumentException("there must be at least one client");
+        }
+    }
+
+    public static Clients connect(int count, Supplier<Store> connect) {
+        return new Clients(Stream.generate(connect).limit(Math.max(0, count)).toList());
+    }
+
+    public Store store(long client) {
+        return stores.get((int) (client % stores.size()));
+    }
+
+    @Override
+    public void commit(long client, Visit visit) {
+        transact(client, tx -> visit.attempt(tx.getAll(visit.reads())).forEach(tx::put));
+    }
+
+    @Override
+    public Map<Key, byte[]> readAll(long client, Collection<Key> keys) {
+        try (Snapshot snapshot = store(client).snapshot()) {
+            return snapshot.getAll(keys);
+        }
+    }
+
+    @Override
+    public Map<Key, byte[]> listLinks(long client, Key page) {
+        try (Snapshot snapshot = store(client).snapshot()) {
+            return snapshot.list(page.row(), LINK).collect(Collectors.toMap(Entry::key, Entry::value));
+        }
+    }
+
+    @Override
+    public void writeAll(long client, Map<Key, byte[]> rows) {
+        transact(client, tx -> rows.forEach(tx::put));
+    }
+
+    /** Returns how many times the body was rerun. */
+    int transact(long client, Consumer<Transaction> body) {
+        Store store = store(client);
+        var attempts = new AtomicInteger();
+        try {
+            return store.transact(tx -> {
+                int reruns = attempts.getAndIncrement();
+                body.accept(tx);
+                return reruns;
+            });
+        } catch (CommitUnknownException e) {
+            throw new UnknownOutcome(e, () -> store.outcome(e.handle()).committed());
+        }
+    }
+
+    @Override
+    public void close() {
+        stores.forEach(Store::close);
+    }
+}

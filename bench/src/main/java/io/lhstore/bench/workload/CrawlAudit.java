@@ -1,0 +1,123 @@
+package io.lhstore.bench.workload;
+
+import io.lhstore.bench.load.Parallel;
+import io.lhstore.client.Key;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+
+/** Holds a crawl's acknowledged commits against each other and against what the store has in the end. */
+public final class CrawlAudit {
+    /** Pages are large, so only this many are read back. Every chain of versions is checked, and every score read. */
+    private static final int PAGES_READ_BACK = 100_000;
+
+    private static final int ABORTS_READ_BACK = 10_000;
+    private static final int BATCH_ROWS = 200;
+    private static final int CONCURRENCY = 32;
+
+    private final Dataset data;
+    private final Checks checks;
+    private final Ledger pages = new Ledger();
+    private final Ledger policies = new Ledger();
+    private final Ledger scores = new Ledger();
+    private final BlockingQueue<Visit> aborted = new ArrayBlockingQueue<>(ABORTS_READ_BACK);
+
+    public CrawlAudit(Dataset data, Checks checks) {
+        this.data = data;
+        this.checks = checks;
+    }
+
+    /** The commits in a form for a result file; see {@link Ledger#export}. */
+    public List<long[]> export(int every) {
+        return List.of(pages.export(every), policies.export(every), scores.export(every));
+    }
+
+    public void include(List<long[]> exported) {
+        pages.include(exported.get(0));
+        policies.include(exported.get(1));
+        scores.include(exported.get(2));
+    }
+
+    void committed(Visit visit) {
+        pages.record(visit.pageId, visit.pageVersion);
+        scores.record(visit.scoreId, visit.scoreValue);
+        if (visit.writesPolicy) {
+            policies.record(visit.hostId, visit.policyVersion);
+        }
+    }
+
+    void aborted(Visit visit) {
+        var _ = aborted.offer(visit);
+    }
+
+    /** The checks that need no store, for the commits of all generators together. */
+    public void checkChains() {
+        pages.checkChains(true, data::page, checks);
+        policies.checkChains(true, data::policy, checks);
+        scores.checkChains(true, data::score, checks);
+    }
+
+    /** Checks the chains, and that the store has their ends. With other writers about, it may have later versions. */
+    public void checkAgainst(Target target, boolean complete) {
+        readBack(target, scores.checkChains(complete, data::score, checks), complete, id -> List.of(data.score(id)));
+        readBack(
+                target, policies.checkChains(complete, data::policy, checks), complete, id -> List.of(data.policy(id)));
+        readBack(target, sample(pages.checkChains(complete, data::page, checks)), complete, this::pageWithLinks);
+        List<Visit> visits = List.copyOf(aborted);
+        Parallel.forEach(visits.size(), CONCURRENCY, index -> {
+            Visit visit = visits.get(index);
+            visit.expectNoTrace(target.readAll(index, visit.reads()));
+        });
+    }
+
+    private List<Key> pageWithLinks(long id) {
+        List<Key> keys = new ArrayList<>(List.of(data.page(id)));
+        keys.addAll(data.linksFrom(id));
+        return keys;
+    }
+
+    private static long[] sample(long[] heads) {
+        int stride = Math.max(1, Math.ceilDiv(heads.length, PAGES_READ_BACK));
+        return IntStream.range(0, heads.length / stride)
+                .mapToLong(i -> heads[i * stride])
+                .toArray();
+    }
+
+    /** {@code writtenTogether} gives the keys that every commit to a row sets to one version. */
+    private void readBack(Target target, long[] heads, boolean exact, LongFunction<List<Key>> writtenTogether) {
+        Parallel.forEach(Math.ceilDiv(heads.length, BATCH_ROWS), CONCURRENCY, batch -> {
+            List<Ledger.Head> rows = Arrays.stream(
+                            heads, batch * BATCH_ROWS, Math.min(heads.length, (batch + 1) * BATCH_ROWS))
+                    .mapToObj(Ledger::head)
+                    .toList();
+            List<List<Key>> keys =
+                    rows.stream().map(row -> writtenTogether.apply(row.id())).toList();
+            Map<Key, byte[]> stored =
+                    target.readAll(batch, keys.stream().flatMap(List::stream).toList());
+            for (int i = 0; i < rows.size(); i++) {
+                checkRow(keys.get(i), rows.get(i).version(), exact, stored);
+            }
+        });
+    }
+
+    private void checkRow(List<Key> keys, long acknowledged, boolean exact, Map<Key, byte[]> stored) {
+        Key first = keys.getFirst();
+        long version = Values.version(stored.get(first));
+        checks.expect(
+                exact ? version == acknowledged : version >= acknowledged,
+                () -> "%s is at %d, but the last acknowledged commit wrote %d".formatted(first, version, acknowledged));
+        if (keys.size() > 1) {
+            for (Key key : keys) {
+                byte[] value = stored.get(key);
+                checks.expect(
+                        Values.intact(key, value) && Values.version(value) == version,
+                        () -> "%s is missing, damaged, or not at its page's version %d".formatted(key, version));
+            }
+        }
+    }
+}

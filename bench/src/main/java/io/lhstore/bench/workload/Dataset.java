@@ -1,0 +1,103 @@
+package io.lhstore.bench.workload;
+
+import io.lhstore.client.Key;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * The keys of a crawl. The number of pages is part of every key, so datasets of different sizes can share a cluster.
+ * There are as many hosts as pages. Each page links to three others at fixed distances, so each starts with three
+ * in-links, and a revisit overwrites them.
+ *
+ * @param pageBytes a page's mean size
+ * @param largePages whether a rare page is far larger
+ * @param newPages whether one visit in twenty is to a new page
+ */
+public record Dataset(
+        String name, int pages, int scores, double scoreSkew, int pageBytes, boolean largePages, boolean newPages) {
+    public static final int DEFAULT_PAGES = 1_000_000;
+    public static final String PAGE = "page";
+    public static final String POLICY = "policy";
+    public static final String SCORE = "score";
+    public static final String LINK = "from:";
+    public static final int LINKS = 3;
+
+    static final int SMALL_BYTES = 64;
+    private static final int MAX_PAGES = 200_000_000;
+    private static final int LARGEST_PAGE = 1 << 20;
+    private static final int LARGE_ONE_IN = 10_000;
+
+    public Dataset {
+        if (pages <= LINKS || pages > MAX_PAGES || scores < 1) {
+            throw new IllegalArgumentException(
+                    "a dataset has %d to %,d pages and at least one score".formatted(LINKS + 1, MAX_PAGES));
+        }
+    }
+
+    public static Dataset crawl(int pages) {
+        return new Dataset("crawl", pages, 10 * pages, 0.6, 2560, true, true);
+    }
+
+    public static Dataset hot(int pages) {
+        return new Dataset("hot", pages, 200_000, 0.8, 1024, false, true);
+    }
+
+    public Dataset withScores(int count) {
+        return new Dataset(name, pages, count, scoreSkew, pageBytes, largePages, newPages);
+    }
+
+    /** A crawl whose data stops growing, once every score has been written. */
+    public static Dataset overwrites(int pages) {
+        return new Dataset("overwrites", pages, pages, 0.6, 2560, true, false);
+    }
+
+    public Key page(long id) {
+        return Key.of(url(id), PAGE);
+    }
+
+    public Key policy(long host) {
+        return Key.of(name + "-" + pages + "/host/" + host, POLICY);
+    }
+
+    public Key score(long id) {
+        return Key.of(name + "-" + pages + "/score/" + id, SCORE);
+    }
+
+    /** The link rows that a page writes under its targets. */
+    List<Key> linksFrom(long source) {
+        String column = LINK + url(source);
+        return List.of(
+                Key.of(url((source + distance(1)) % pages), column),
+                Key.of(url((source + distance(2)) % pages), column),
+                Key.of(url((source + distance(3)) % pages), column));
+    }
+
+    /** The link rows that a loaded page has from the start. */
+    List<Key> linksTo(long target) {
+        String row = url(target);
+        return List.of(
+                Key.of(row, LINK + url(Math.floorMod(target - distance(1), pages))),
+                Key.of(row, LINK + url(Math.floorMod(target - distance(2), pages))),
+                Key.of(row, LINK + url(Math.floorMod(target - distance(3), pages))));
+    }
+
+    /** Says that one shard's part is loaded. It is shaped like a policy, so that it needs no table of its own. */
+    Key marker(Shard shard) {
+        return Key.of(name + "-" + pages + "/loaded/" + shard, POLICY);
+    }
+
+    int drawPageSize(SplittableRandom random) {
+        if (largePages && random.nextInt(LARGE_ONE_IN) == 0) {
+            return (int) (pageBytes * Math.pow((double) LARGEST_PAGE / pageBytes, random.nextDouble()));
+        }
+        return pageBytes + random.nextInt(-pageBytes / 5, pageBytes / 5);
+    }
+
+    private long distance(int link) {
+        return (long) pages * link / (LINKS + 1);
+    }
+
+    private String url(long page) {
+        return name + "-" + pages + "/page/" + page;
+    }
+}

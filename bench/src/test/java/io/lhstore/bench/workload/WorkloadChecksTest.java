@@ -1,0 +1,175 @@
+package io.lhstore.bench.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.bench.load.Parallel;
+import io.lhstore.client.Key;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import java.util.zip.Deflater;
+import org.junit.jupiter.api.Test;
+
+/** The checks pass a correct store, and catch each fault when it happens once in a thousand transactions. */
+class WorkloadChecksTest {
+    private static final Dataset DATA = Dataset.crawl(250);
+    private static final int TRANSACTIONS = 1000;
+
+    @Test
+    void aCorrectStorePasses() {
+        var store = new MemoryTarget();
+        Verdict first = runAndAudit(new Crawl(store, DATA));
+        assertThat(first.wrong()).isZero();
+        assertThat(first.checks()).isGreaterThan(3 * TRANSACTIONS);
+        assertThat(runAndAudit(new Crawl(store, DATA)).wrong()).isZero();
+        assertThat(runAndAudit(new Read(store, DATA)).wrong()).isZero();
+    }
+
+    @Test
+    void aLostCommitIsCaught() {
+        assertThat(withFault((store, visit) -> attempt(store, visit)).passed()).isFalse();
+    }
+
+    @Test
+    void aLostScoreIsCaught() {
+        assertThat(withFault((store, visit) ->
+                                commitWithout(store, visit, visit.reads().get(2)))
+                        .examples())
+                .singleElement()
+                .asString()
+                .contains("/score/");
+    }
+
+    @Test
+    void aLostLinkIsCaught() {
+        Verdict verdict = withFault((store, visit) ->
+                commitWithout(store, visit, List.copyOf(visit.drafts().keySet()).get(2)));
+        assertThat(verdict.examples()).singleElement().asString().contains("from:");
+    }
+
+    @Test
+    void aFlippedBitIsCaught() {
+        Verdict verdict = withFault((store, visit) -> {
+            store.rows.putAll(attempt(store, visit));
+            store.rows.get(visit.reads().getFirst())[100] ^= 1;
+        });
+        assertThat(verdict.examples()).singleElement().asString().contains("damaged");
+    }
+
+    @Test
+    void aCommitThatWasRerunIsCaught() {
+        Verdict verdict = withFault((store, visit) -> {
+            store.rows.putAll(attempt(store, visit));
+            store.rows.putAll(attempt(store, visit));
+        });
+        assertThat(verdict.examples()).anyMatch(example -> example.contains("reported as not committed"));
+    }
+
+    @Test
+    void aCommitThatWasReportedAsFailedIsCaught() {
+        Verdict verdict = withFault((store, visit) -> {
+            store.rows.putAll(attempt(store, visit));
+            throw new IllegalStateException("conflict");
+        });
+        assertThat(verdict.examples()).anyMatch(example -> example.contains("reported as not committed"));
+    }
+
+    @Test
+    void anUnknownOutcomeCountsAsTheStoreLaterSays() {
+        for (boolean applied : List.of(true, false)) {
+            for (boolean said : List.of(true, false)) {
+                Verdict verdict = withFault((store, visit) -> {
+                    Map<Key, byte[]> writes = attempt(store, visit);
+                    store.rows.putAll(applied ? writes : Map.of());
+                    throw new Target.UnknownOutcome(new IllegalStateException("no reply"), () -> said);
+                });
+                assertThat(verdict.settled()).isOne();
+                assertThat(verdict.passed()).isEqualTo(applied == said);
+            }
+        }
+    }
+
+    @Test
+    void aMissingInLinkIsCaught() {
+        var store = new MemoryTarget();
+        var read = new Read(store, DATA);
+        read.load(Shard.ONLY, _ -> {});
+        store.rows.remove(DATA.linksTo(0).getLast());
+        assertThat(runAndAudit(read).passed()).isFalse();
+    }
+
+    @Test
+    void shardsTogetherLoadWhatOneLoadsAndOnlyOnce() {
+        var whole = new MemoryTarget();
+        new Crawl(whole, DATA).load(Shard.ONLY, _ -> {});
+        var parts = new MemoryTarget();
+        Parallel.forEach(2, 2, index -> new Crawl(parts, DATA).load(new Shard(index + 1, 2), _ -> {}));
+        assertThat(parts.rows.keySet()).containsAll(whole.rows.keySet());
+
+        List<String> progress = new ArrayList<>();
+        new Crawl(parts, DATA).load(Shard.ONLY, progress::add);
+        assertThat(progress).isEmpty();
+    }
+
+    @Test
+    void valuesCompressToHalf() {
+        byte[] value = Values.fresh(DATA.page(1), 2560, new SplittableRandom(1));
+        try (var deflater = new Deflater()) {
+            deflater.setInput(value);
+            deflater.finish();
+            assertThat(deflater.deflate(new byte[value.length])).isBetween(1250, 1400);
+        }
+    }
+
+    @Test
+    void theHottestScoreIsInNearlyTwoPercentOfHotTransactions() {
+        var hot = new Crawl(new MemoryTarget(), Dataset.hot(1000));
+        var random = new SplittableRandom(1);
+        assertThat(Stream.generate(() -> hot.draw(random))
+                        .limit(50_000)
+                        .filter(visit -> visit.scoreId == 0)
+                        .count())
+                .isBetween(850L, 1050L);
+    }
+
+    private static Map<Key, byte[]> attempt(MemoryTarget store, Visit visit) {
+        return visit.attempt(store.readAll(0, visit.reads()));
+    }
+
+    private static void commitWithout(MemoryTarget store, Visit visit, Key lost) {
+        Map<Key, byte[]> writes = attempt(store, visit);
+        writes.remove(lost);
+        store.rows.putAll(writes);
+    }
+
+    /** The fault replaces the last commit, so that no later write covers it up. */
+    private static Verdict withFault(BiConsumer<MemoryTarget, Visit> fault) {
+        var store = new MemoryTarget() {
+            @Override
+            public synchronized void commit(long client, Visit visit) {
+                if (client == TRANSACTIONS - 1) {
+                    fault.accept(this, visit);
+                } else {
+                    super.commit(client, visit);
+                }
+            }
+        };
+        return runAndAudit(new Crawl(store, DATA));
+    }
+
+    private static Verdict runAndAudit(Workload workload) {
+        workload.load(Shard.ONLY, _ -> {});
+        var random = new SplittableRandom(7);
+        for (int sequence = 0; sequence < TRANSACTIONS; sequence++) {
+            try {
+                workload.run(sequence, random.split());
+            } catch (IllegalStateException | Target.UnknownOutcome planted) {
+                assertThat(sequence).isEqualTo(TRANSACTIONS - 1);
+            }
+        }
+        return workload.audit(true);
+    }
+}
