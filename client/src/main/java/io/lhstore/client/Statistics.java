@@ -8,6 +8,7 @@ package io.lhstore.client;
  * @param frames the frames that carried them
  * @param forwardsOne answers that came after exactly one forward
  * @param forwardsTwo answers that came after two
+ * @param maxForwards the most that any answer took
  * @param refusedThird requests sent back because they would have needed a third
  * @param adjustments how often the image grew
  * @param retries requests sent again
@@ -20,6 +21,7 @@ public record Statistics(
         long frames,
         long forwardsOne,
         long forwardsTwo,
+        int maxForwards,
         long refusedThird,
         long adjustments,
         long retries,

@@ -1,7 +1,206 @@
 package io.lhstore.client.admin;
 
+import io.lhstore.client.Key;
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.Snapshot;
+import io.lhstore.client.UnavailableException;
+import io.lhstore.client.driver.BlockingTransaction;
 import io.lhstore.client.driver.Driver;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.NodeInfo;
+import io.lhstore.protocol.wire.Parameters;
+import io.lhstore.protocol.wire.Placement;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Table;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
+/** Administration, from {@link io.lhstore.client.Store#admin}. Under TLS, changes need an admin certificate. */
 public final class Admin {
-    public Admin(Driver driver) {}
+    /** How long old versions stay readable, unless a snapshot is open on them. */
+    public static final Duration DEFAULT_RETENTION = Duration.ofSeconds(60);
+
+    private static final int SECOND_LOOK_MILLIS = 100;
+
+    private final Driver driver;
+    private final Cluster cluster;
+
+    public Admin(Driver driver) {
+        this.driver = driver;
+        this.cluster = new Cluster(driver);
+    }
+
+    /**
+     * Creates a cluster from the store's addresses, and returns once it is healthy. Nodes are numbered from 1 in that
+     * order, except that dedicated control nodes come first.
+     *
+     * @param buckets how many to start with, or 0 for enough to spread over the nodes
+     * @throws RefusedException if a node already belongs to a cluster, or the settings are unworkable
+     */
+    public void init(int replicas, int buckets, long bucketBytes, Duration retention) {
+        List<Map.Entry<String, NodeInfo>> nodes =
+                new ArrayList<>(cluster.patiently(this::blankNodes).entrySet());
+        nodes.sort(Comparator.comparingInt(
+                node -> switch (node.getValue().getMember().getRole()) {
+                    case CONTROL -> 0;
+                    case RELAY -> 2;
+                    default -> 1;
+                }));
+        AdminRequest.Init.Builder init = AdminRequest.Init.newBuilder()
+                .setParameters(Parameters.newBuilder()
+                        .setCluster(new SecureRandom().nextLong(1, Long.MAX_VALUE))
+                        .setReplicas(replicas)
+                        .setInitialBuckets(buckets)
+                        .setBucketBytes(bucketBytes)
+                        .setRetentionMillis(retention.toMillis()));
+        for (Map.Entry<String, NodeInfo> node : nodes) {
+            init.addMembers(node.getValue().getMember().toBuilder().setId(init.getMembersCount() + 1));
+        }
+        order(nodes.get(0).getKey(), AdminRequest.newBuilder().setInit(init));
+        awaitHealthy();
+    }
+
+    private Map<String, NodeInfo> blankNodes() {
+        Cluster.Answers answers = cluster.inspect(cluster.seeds(), Cluster.BRIEF);
+        answers.infos().forEach((address, info) -> {
+            if (info.getCluster() != 0) {
+                throw new RefusedException(address + " already belongs to a cluster");
+            }
+        });
+        if (!answers.failures().isEmpty()) {
+            throw new UnavailableException(String.join("; ", answers.failures().values()));
+        }
+        return answers.infos();
+    }
+
+    /** Waits until the timeout at most, and then throws an {@link UnavailableException} that says what is wrong. */
+    public Status awaitHealthy() {
+        return cluster.patiently(() -> {
+            Status status = Diagnosis.of(cluster.survey(Cluster.BRIEF));
+            if (!status.healthy()) {
+                throw new UnavailableException("not healthy: " + String.join(" ", status.problems()));
+            }
+            return status;
+        });
+    }
+
+    /** Asks every node, so it works without any quorum. */
+    public Status status() {
+        Status status = Diagnosis.of(cluster.survey(Cluster.BRIEF));
+        if (status.healthy() || !status.nodes().stream().allMatch(Status.Node::up)) {
+            return status;
+        }
+        // The nodes answer at different moments, so a leader that is handing over can be missed by both.
+        Cluster.pause(SECOND_LOOK_MILLIS);
+        return Diagnosis.of(cluster.survey(Cluster.BRIEF));
+    }
+
+    /** The whole placement table, as one node has it. */
+    public Table table() {
+        return cluster.layout().since(0);
+    }
+
+    public Location locate(byte[] row) {
+        long hash = Keys.hash(Key.of(row).encoded());
+        Layout layout = cluster.layout();
+        int bucket = layout.owner(hash);
+        List<Member> members =
+                layout.replicas(bucket).stream().map(id -> member(layout, id)).toList();
+        int leader = cluster.inspect(Cluster.addresses(members), Cluster.BRIEF).infos().values().stream()
+                .filter(info -> info.getLeadsList().contains(bucket))
+                .mapToInt(info -> info.getMember().getId())
+                .findFirst()
+                .orElse(0);
+        Placement placement = layout.placement(bucket);
+        return new Location(
+                hash,
+                bucket,
+                placement != null ? placement.getLevel() : Lh.bucketLevel(bucket, layout.buckets()),
+                leader,
+                members.stream()
+                        .map(member -> new Location.Replica(member.getId(), member.getAddress()))
+                        .toList());
+    }
+
+    /** The oldest locks first, from the nodes that answer. */
+    public List<Lock> locks(int limit) {
+        List<Lock> locks = new ArrayList<>();
+        for (NodeInfo info : cluster.survey(
+                        Request.Inspect.newBuilder().setLocks(limit).build())
+                .infos()) {
+            for (NodeInfo.Lock lock : info.getLocksList()) {
+                locks.add(new Lock(
+                        Key.decode(lock.getKey()),
+                        Key.decode(lock.getPrimary()),
+                        lock.getStart(),
+                        lock.getAgeMillis(),
+                        lock.getBucket(),
+                        info.getMember().getId()));
+            }
+        }
+        return locks.stream()
+                .sorted(Comparator.comparingLong(Lock::ageMillis).reversed())
+                .limit(limit)
+                .toList();
+    }
+
+    /** Compares every replica with its leader at one snapshot, and checks that each key is in its bucket. */
+    public Verification verify() {
+        try (Snapshot snapshot = BlockingTransaction.begin(driver)) {
+            return new Verifier(cluster, snapshot.timestamp()).run();
+        }
+    }
+
+    /** Starts to move everything off a live node. {@link #status} shows the progress. */
+    public void drain(int id) {
+        changeState(id, Member.State.DRAINING, AdminRequest.newBuilder().setDrain(id));
+    }
+
+    /** Gives a node up for good. Its replicas are rebuilt elsewhere. */
+    public void remove(int id) {
+        changeState(id, Member.State.REMOVED, AdminRequest.newBuilder().setRemove(id));
+    }
+
+    private void changeState(int id, Member.State state, AdminRequest.Builder request) {
+        cluster.patiently(() -> {
+            if (member(cluster.layout(), id).getState() != state) {
+                order(null, request);
+                throw new UnavailableException("the control group has not yet recorded the change to node " + id);
+            }
+            return state;
+        });
+    }
+
+    /** Declares that the node's disk is current. If it is in fact an old copy, commits may be lost. Needs no quorum. */
+    public void trust(int id) {
+        order(
+                member(cluster.layout(), id).getAddress(),
+                AdminRequest.newBuilder().setTrust(true));
+    }
+
+    /** Afterwards, every new timestamp is above this one. */
+    public void advanceOracle(long timestamp) {
+        order(null, AdminRequest.newBuilder().setAdvanceOracle(timestamp));
+    }
+
+    private void order(@Nullable String address, AdminRequest.Builder request) {
+        Driver.join(cluster.ask(address, Request.newBuilder().setAdmin(request)));
+    }
+
+    private static Member member(Layout layout, int id) {
+        Member member = layout.member(id);
+        if (member == null) {
+            throw new IllegalArgumentException("there is no node " + id);
+        }
+        return member;
+    }
 }

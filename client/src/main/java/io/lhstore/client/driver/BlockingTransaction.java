@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -159,7 +160,7 @@ public final class BlockingTransaction implements Transaction {
 
     @Override
     public long commit() {
-        committed = end(() -> txn.commit(writes));
+        committed = Driver.join(end(() -> txn.commit(writes)));
         return committed;
     }
 
@@ -168,14 +169,34 @@ public final class BlockingTransaction implements Transaction {
         if (writes.view().isEmpty()) {
             throw new IllegalArgumentException("a transaction with no writes has no commit to die in");
         }
-        return end(() ->
-                txn.dieAt(writes, stage).thenApply(timestamp -> txn.handle().orElseThrow()));
+        return Driver.join(end(() ->
+                txn.dieAt(writes, stage).thenApply(timestamp -> txn.handle().orElseThrow())));
     }
 
-    private <T> T end(Supplier<CompletableFuture<T>> commit) {
+    /** See {@link Crashes#stallAtLocks}. */
+    public long stallAtLocks(BooleanSupplier stall) {
+        CompletableFuture<Void> locked = new CompletableFuture<>();
+        CompletableFuture<Boolean> verdict = new CompletableFuture<>();
+        CompletableFuture<Long> result = end(() -> txn.stallAtLocks(writes, () -> {
+            locked.complete(null);
+            return verdict;
+        }));
+        Driver.join(CompletableFuture.anyOf(locked, result));
+        boolean proceed = false;
+        try {
+            proceed = stall.getAsBoolean();
+        } finally {
+            boolean decided = proceed;
+            driver.post(engine -> verdict.complete(decided));
+        }
+        committed = proceed ? Driver.join(result) : 0;
+        return committed;
+    }
+
+    private <T> CompletableFuture<T> end(Supplier<CompletableFuture<T>> commit) {
         checkOpen();
         ended = true;
-        return driver.await(engine -> commit.get());
+        return driver.submit(engine -> commit.get());
     }
 
     @Override

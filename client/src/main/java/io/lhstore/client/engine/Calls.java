@@ -172,7 +172,10 @@ final class Calls {
             return;
         }
         for (Call call : List.copyOf(pending.values())) {
-            if (call.peer == peer) {
+            if (call.peer == peer && call.request.hasInspect()) {
+                // That the node can't be reached is the answer.
+                fail(call, new UnavailableException(peer.address + ": " + reason));
+            } else if (call.peer == peer) {
                 leaveSuspect(call, peer, false);
             }
         }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,23 +30,28 @@ final class Commit {
 
     private static final int CLEAN_UP_KEYS_PER_MILLI = 5;
 
+    /** What a test wants to happen: a death at some stage, or a stall with all keys locked, until told whether to go on. */
+    record Mishap(@Nullable Stage death, @Nullable Supplier<CompletableFuture<Boolean>> stall) {
+        static final Mishap NONE = new Mishap(null, null);
+    }
+
     private final Engine engine;
     private final Turns turns;
     private final long start;
-    private final long deadline;
-    private final @Nullable Stage death;
+    private final Mishap mishap;
     /** The primary first. */
     private final List<Map.Entry<ByteString, Optional<ByteString>>> writes;
 
     private final CompletableFuture<Long> result = new CompletableFuture<>();
+    private long deadline;
     private int refused = -1;
 
-    Commit(Engine engine, long start, Writes writes, Turns turns, long deadline, @Nullable Stage death) {
+    Commit(Engine engine, long start, Writes writes, Turns turns, long deadline, Mishap mishap) {
         this.engine = engine;
         this.start = start;
         this.turns = turns;
         this.deadline = deadline;
-        this.death = death;
+        this.mishap = mishap;
         this.writes = new ArrayList<>(writes.view().entrySet());
         Collections.swap(this.writes, 0, choosePrimary());
     }
@@ -77,6 +83,7 @@ final class Commit {
     /** Gives the commit timestamp, or 0 after a death that came before the decision. */
     @SuppressWarnings("FutureReturnValueIgnored")
     CompletableFuture<Long> run() {
+        Stage death = mishap.death();
         int keys = death == Stage.SOME_LOCKS ? Math.max(1, writes.size() / 2) : writes.size();
         Batch prewrites = new Batch(engine.calls, keys, deadline, this::prewrite, this::judgePrewrite);
         engine.renewals.start(this);
@@ -85,11 +92,23 @@ final class Commit {
                 abort(prewrites.sent(), failure);
             } else if (death == Stage.SOME_LOCKS || death == Stage.ALL_LOCKS) {
                 succeed(0);
+            } else if (mishap.stall() != null) {
+                mishap.stall().get().thenAccept(this::resume);
             } else {
                 engine.oracle.timestamp(deadline).whenComplete(this::decide);
             }
         });
         return result;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void resume(boolean proceed) {
+        deadline = engine.deadline();
+        if (proceed) {
+            engine.oracle.timestamp(deadline).whenComplete(this::decide);
+        } else {
+            abort(writes.size(), new ConflictException("rolled back by its owner"));
+        }
     }
 
     private Request.Builder prewrite(int index) {
@@ -135,7 +154,7 @@ final class Commit {
     }
 
     private void committed(long timestamp) {
-        if (death == null) {
+        if (mishap.death() == null) {
             Request.Commit secondary = Request.Commit.newBuilder()
                     .setCommit(timestamp)
                     .setSecondary(true)

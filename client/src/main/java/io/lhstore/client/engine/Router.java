@@ -127,7 +127,8 @@ final class Router {
     void learn(Call call, int from, Response response) {
         Response.Route route = response.getRoute();
         tally.forwardsOne += response.getForwards() == 1 ? 1 : 0;
-        tally.forwardsTwo += response.getForwards() >= 2 ? 1 : 0;
+        tally.forwardsTwo += response.getForwards() == 2 ? 1 : 0;
+        tally.maxForwards = Math.max(tally.maxForwards, response.getForwards());
         tally.refusedThird += route.getRefusedThird() ? 1 : 0;
         if (call.isKeyed() && response.hasRoute()) {
             setLeader(route.getGroup(), route.getLeader());

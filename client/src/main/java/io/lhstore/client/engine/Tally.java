@@ -8,6 +8,7 @@ final class Tally {
     long frames;
     long forwardsOne;
     long forwardsTwo;
+    int maxForwards;
     long refusedThird;
     long adjustments;
     long retries;
@@ -21,6 +22,7 @@ final class Tally {
                 frames,
                 forwardsOne,
                 forwardsTwo,
+                maxForwards,
                 refusedThird,
                 adjustments,
                 retries,

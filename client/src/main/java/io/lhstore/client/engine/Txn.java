@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,12 +113,17 @@ public final class Txn {
 
     /** Gives the commit timestamp; with no writes, the start. Success closes it. */
     public CompletableFuture<Long> commit(Writes writes) {
-        return commit(writes, null);
+        return commit(writes, Commit.Mishap.NONE);
     }
 
     /** Commits as far as the stage, and then sends nothing more. Gives the commit timestamp, or 0 if there is none. */
     public CompletableFuture<Long> dieAt(Writes writes, Stage stage) {
-        return commit(writes, stage);
+        return commit(writes, new Commit.Mishap(stage, null));
+    }
+
+    /** Locks every key and calls {@code stall}, then keeps renewing until that says to commit or to roll back. */
+    public CompletableFuture<Long> stallAtLocks(Writes writes, Supplier<CompletableFuture<Boolean>> stall) {
+        return commit(writes, new Commit.Mishap(null, stall));
     }
 
     /** For {@link Engine#outcome}, once a commit has sent its prewrites. */
@@ -125,7 +131,7 @@ public final class Txn {
         return Optional.ofNullable(commit).map(sent -> sent.handle().text());
     }
 
-    private CompletableFuture<Long> commit(Writes writes, @Nullable Stage death) {
+    private CompletableFuture<Long> commit(Writes writes, Commit.Mishap mishap) {
         if (closed || committing) {
             throw new IllegalStateException("the transaction has ended");
         }
@@ -135,11 +141,11 @@ public final class Txn {
         return start(deadline)
                 .thenCompose(timestamp -> writes.view().isEmpty()
                         ? CompletableFuture.completedFuture(timestamp)
-                        : write(timestamp, writes, deadline, death))
+                        : write(timestamp, writes, deadline, mishap))
                 .whenComplete((timestamp, failure) -> ended(failure == null ? null : Engine.cause(failure)));
     }
 
-    private CompletableFuture<Long> write(long timestamp, Writes writes, long deadline, @Nullable Stage death) {
+    private CompletableFuture<Long> write(long timestamp, Writes writes, long deadline, Commit.Mishap mishap) {
         turns.keepOnly(writes);
         ByteString doomed = null;
         if (attempts != null && engine.options.turns()) {
@@ -152,7 +158,7 @@ public final class Txn {
         if (doomed != null) {
             return CompletableFuture.failedFuture(Commit.conflictOn(doomed));
         }
-        commit = new Commit(engine, timestamp, writes, turns, deadline, death);
+        commit = new Commit(engine, timestamp, writes, turns, deadline, mishap);
         return commit.run();
     }
 

@@ -2,8 +2,9 @@ package io.lhstore.client.testing;
 
 import io.lhstore.client.Transaction;
 import io.lhstore.client.driver.BlockingTransaction;
+import java.util.function.BooleanSupplier;
 
-/** Makes a transaction die in the middle of its commit, as it would if its process were killed. */
+/** Makes a transaction die or stall in the middle of its commit, as a killed or slow process would. */
 public final class Crashes {
     /** How far the commit gets. */
     public enum Stage {
@@ -26,5 +27,15 @@ public final class Crashes {
      */
     public static String dieAt(Transaction transaction, Stage stage) {
         return ((BlockingTransaction) transaction).dieAt(stage);
+    }
+
+    /**
+     * A slow owner that is alive: locks every key, calls {@code stall} on this thread, and renews the locks for as long
+     * as that takes. Then it commits, or rolls back if {@code stall} returned false or threw.
+     *
+     * @return the commit timestamp, or 0 after the rollback
+     */
+    public static long stallAtLocks(Transaction transaction, BooleanSupplier stall) {
+        return ((BlockingTransaction) transaction).stallAtLocks(stall);
     }
 }

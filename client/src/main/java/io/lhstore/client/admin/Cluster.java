@@ -1,0 +1,150 @@
+package io.lhstore.client.admin;
+
+import io.lhstore.client.UnavailableException;
+import io.lhstore.client.driver.Driver;
+import io.lhstore.client.engine.Engine;
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.NodeInfo;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Questions to particular nodes. None of them needs a quorum. */
+final class Cluster {
+    static final Request.Inspect BRIEF = Request.Inspect.getDefaultInstance();
+
+    private static final int INSPECT_MILLIS = 3000;
+    private static final int POLL_MILLIS = 50;
+
+    /** What each address said, or why it said nothing. */
+    record Answers(Map<String, NodeInfo> infos, Map<String, String> failures) {}
+
+    private final Driver driver;
+
+    Cluster(Driver driver) {
+        this.driver = driver;
+    }
+
+    List<String> seeds() {
+        return driver.addresses();
+    }
+
+    /** An answer other than OK is an error. */
+    CompletableFuture<Response> ask(@Nullable String address, Request.Builder request) {
+        return ask(address, request.build(), driver.timeoutMillis());
+    }
+
+    private CompletableFuture<Response> ask(@Nullable String address, Request request, long timeoutMillis) {
+        return driver.submit(engine -> engine.call(address, request, timeoutMillis))
+                .thenApply(response -> {
+                    if (response.getCode() != Response.Code.OK) {
+                        throw Engine.failure(response);
+                    }
+                    return response;
+                });
+    }
+
+    Answers inspect(List<String> addresses, Request.Inspect inspect) {
+        Map<String, CompletableFuture<Response>> asked = new LinkedHashMap<>();
+        addresses.forEach(address -> asked.put(address, inspect(address, inspect)));
+        Answers answers = new Answers(new LinkedHashMap<>(), new LinkedHashMap<>());
+        asked.forEach((address, answer) -> {
+            try {
+                answers.infos.put(address, Driver.join(answer).getInfo());
+            } catch (UnavailableException e) {
+                answers.failures.put(address, String.valueOf(e.getMessage()));
+            }
+        });
+        return answers;
+    }
+
+    private CompletableFuture<Response> inspect(String address, Request.Inspect inspect) {
+        Request request = Request.newBuilder().setInspect(inspect).build();
+        return ask(address, request, Math.min(INSPECT_MILLIS, driver.timeoutMillis()));
+    }
+
+    /** The table of the first given address to show that it has one. Fails at once if none has. */
+    Layout layout() {
+        CompletableFuture<String> first = new CompletableFuture<>();
+        List<CompletableFuture<Response>> asked = seeds().stream()
+                .map(seed -> inspect(seed, BRIEF).thenApply(response -> {
+                    if (response.getInfo().getTableVersion() > 0) {
+                        first.complete(seed);
+                    }
+                    return response;
+                }))
+                .toList();
+        var unused = CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+                .whenComplete(
+                        (done, failure) -> first.completeExceptionally(
+                                failure != null && asked.stream().allMatch(CompletableFuture::isCompletedExceptionally)
+                                        ? Engine.cause(failure)
+                                        : new UnavailableException(
+                                                "no node that answers belongs to a cluster yet: create one with `lhstore init`")));
+        Layout layout = new Layout();
+        update(layout, Driver.join(first));
+        return layout;
+    }
+
+    private void update(Layout layout, String address) {
+        Request.Builder request = Request.newBuilder()
+                .setFetchTable(Request.FetchTable.newBuilder().setSince(layout.version()));
+        layout.apply(Driver.join(ask(address, request)).getTable());
+    }
+
+    /** Inspects every member. If one of them has a newer table, that one counts. */
+    Survey survey(Request.Inspect inspect) {
+        Layout layout = layout();
+        List<Member> members = Survey.members(layout);
+        Survey survey = new Survey(layout, inspect(addresses(members), inspect));
+        NodeInfo newest = survey.infos().stream()
+                .max(Comparator.comparingLong(NodeInfo::getTableVersion))
+                .orElse(NodeInfo.getDefaultInstance());
+        if (newest.getTableVersion() <= layout.version()) {
+            return survey;
+        }
+        update(layout, newest.getMember().getAddress());
+        // Groups in the newer table may be younger than the answers, so those that answered are asked again.
+        Map<String, String> silent = survey.answers().failures();
+        List<String> again = addresses(Survey.members(layout)).stream()
+                .filter(address -> !silent.containsKey(address))
+                .toList();
+        Answers answers = inspect(again, inspect);
+        answers.failures.putAll(silent);
+        return new Survey(layout, answers);
+    }
+
+    static List<String> addresses(List<Member> members) {
+        return members.stream().map(Member::getAddress).toList();
+    }
+
+    /** Repeats the step until it no longer throws an {@link UnavailableException}, or the timeout has passed. */
+    <T> T patiently(Supplier<T> step) {
+        long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(driver.timeoutMillis());
+        while (true) {
+            try {
+                return step.get();
+            } catch (UnavailableException e) {
+                if (System.nanoTime() - deadline >= 0) {
+                    throw e;
+                }
+                pause(POLL_MILLIS);
+            }
+        }
+    }
+
+    /** Like every wait of a store, this one ignores interrupts and leaves them set. */
+    static void pause(long millis) {
+        new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, millis, TimeUnit.MILLISECONDS)
+                .join();
+    }
+}

@@ -1,0 +1,188 @@
+package io.lhstore.client.admin;
+
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.NodeInfo;
+import io.lhstore.protocol.wire.Placement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Turns a survey into a {@link Status}. Groups with the same trouble share one sentence. */
+final class Diagnosis {
+    private static final int GROUPS_NAMED = 4;
+
+    private record ReplicaOf(int group, int node) {}
+
+    private final Survey survey;
+    private final Layout layout;
+    private final Map<Integer, Integer> leaders = new HashMap<>();
+    private final Map<ReplicaOf, NodeInfo.Replica> troubled = new HashMap<>();
+    private final Map<Integer, Integer> placedBuckets = new HashMap<>();
+    private final Map<String, List<Integer>> outages = new LinkedHashMap<>();
+    private final Map<String, List<Integer>> weaknesses = new LinkedHashMap<>();
+    private int underReplicated;
+    private int leaderless;
+    private int moving;
+    private int mayFail = Integer.MAX_VALUE;
+
+    private Diagnosis(Survey survey) {
+        this.survey = survey;
+        this.layout = survey.layout();
+    }
+
+    static Status of(Survey survey) {
+        return new Diagnosis(survey).status();
+    }
+
+    private Status status() {
+        Map<String, Long> counters = new TreeMap<>();
+        long locks = 0;
+        for (NodeInfo info : survey.infos()) {
+            int id = info.getMember().getId();
+            info.getLeadsList().forEach(group -> leaders.put(group, id));
+            info.getReplicasList().forEach(replica -> troubled.put(new ReplicaOf(replica.getGroup(), id), replica));
+            info.getCountersMap().forEach((name, count) -> counters.merge(name, count, Long::sum));
+            locks += info.getLockCount();
+        }
+        Survey.placements(layout).forEach(this::examine);
+        List<Status.Node> nodes =
+                Survey.members(layout).stream().map(this::node).toList();
+
+        List<String> problems = new ArrayList<>();
+        outages.forEach((trouble, groups) -> problems.add(name(groups) + ": " + trouble));
+        nodes.forEach(node -> describe(node, problems));
+        weaknesses.forEach((trouble, groups) -> problems.add(name(groups) + ": " + trouble));
+        return new Status(
+                nodes.stream().allMatch(Status.Node::up) && underReplicated == 0 && leaderless == 0,
+                layout.buckets(),
+                Lh.level(layout.buckets()),
+                Lh.splitPointer(layout.buckets()),
+                layout.parameters().getReplicas(),
+                locks,
+                underReplicated,
+                leaderless,
+                moving,
+                mayFail,
+                layout.safePoint(),
+                leaders.getOrDefault(Groups.ORACLE, 0),
+                leaders.getOrDefault(Groups.CONTROL, 0),
+                new Status.Forwards(
+                        counters.getOrDefault("forwards_one", 0L),
+                        counters.getOrDefault("forwards_two", 0L),
+                        counters.getOrDefault("forwards_refused_third", 0L)),
+                nodes,
+                problems,
+                counters);
+    }
+
+    private void examine(Placement placement) {
+        int group = placement.getGroup();
+        int leader = leaders.getOrDefault(group, 0);
+        NodeInfo.Replica led =
+                troubled.getOrDefault(new ReplicaOf(group, leader), NodeInfo.Replica.getDefaultInstance());
+        // In the middle of a move, the leader knows the voters before the table does.
+        List<Integer> voters =
+                led.hasConfiguration() ? led.getConfiguration().getVotersList() : placement.getReplicasList();
+        List<Integer> down =
+                voters.stream().filter(id -> survey.info(id) == null).toList();
+        List<Integer> unproven =
+                voters.stream().filter(id -> isUnproven(group, id)).sorted().toList();
+        List<Integer> behind = voters.stream()
+                .filter(id -> !down.contains(id)
+                        && (unproven.contains(id) || led.getAilingList().contains(id)))
+                .toList();
+        int sound = voters.size() - down.size() - behind.size();
+        int majority = voters.size() / 2 + 1;
+        boolean tooFew =
+                Groups.isBucket(group) && voters.size() < layout.parameters().getReplicas();
+
+        underReplicated += sound < voters.size() || tooFew ? 1 : 0;
+        moving += placement.getTargetCount() > 0 ? 1 : 0;
+        mayFail = Math.min(mayFail, leader == 0 ? 0 : Math.max(0, sound - majority));
+        if (Groups.isBucket(group)) {
+            placement.getReplicasList().forEach(id -> placedBuckets.merge(id, 1, Integer::sum));
+        }
+        if (leader == 0) {
+            leaderless++;
+            note(outages, whyNoLeader(voters.size(), down, unproven), group);
+        } else if (!behind.isEmpty()) {
+            note(weaknesses, "catching up on " + nodes(behind) + ". This needs no action.", group);
+        } else if (tooFew) {
+            note(weaknesses, "too few replicas. Add a node if this lasts.", group);
+        }
+    }
+
+    private boolean isUnproven(int group, int node) {
+        NodeInfo.Replica replica = troubled.get(new ReplicaOf(group, node));
+        return replica != null && !replica.getProven();
+    }
+
+    private static String whyNoLeader(int voters, List<Integer> down, List<Integer> unproven) {
+        int majority = voters / 2 + 1;
+        int up = voters - down.size();
+        if (up < majority) {
+            return "unavailable, with a majority of the replicas down. Start " + nodes(down) + ".";
+        }
+        if (up == majority && !down.isEmpty() && !unproven.isEmpty()) {
+            return "waiting under the restart rule. " + nodes(unproven) + " restarted while " + nodes(down)
+                    + " was down, and a restarted disk could be an old copy. Start " + nodes(down)
+                    + "; or, only if the restarted disk is surely current, run "
+                    + unproven.stream()
+                            .map(id -> "`lhstore node trust " + id + "`")
+                            .collect(Collectors.joining(" and "))
+                    + ".";
+        }
+        return "electing a leader. If this lasts, check the disks and the network between the nodes.";
+    }
+
+    private Status.Node node(Member member) {
+        NodeInfo answer = survey.info(member.getId());
+        NodeInfo info = answer != null ? answer : NodeInfo.getDefaultInstance();
+        return new Status.Node(
+                member.getId(),
+                member.getAddress(),
+                member.getMachine(),
+                member.getZone(),
+                member.getRole().name().toLowerCase(Locale.ROOT),
+                member.getState().name().toLowerCase(Locale.ROOT),
+                answer != null,
+                answer != null ? info.getReplicaCount() : placedBuckets.getOrDefault(member.getId(), 0),
+                info.getLeaderCount(),
+                info.getBytes(),
+                info.getDiskFull(),
+                new TreeMap<>(info.getCountersMap()));
+    }
+
+    private void describe(Status.Node node, List<String> problems) {
+        String name = "node " + node.id() + " (" + node.address() + ")";
+        if (node.diskFull()) {
+            problems.add(name + " has a full disk and refuses writes. Free some space or add a node.");
+        } else if (!node.up() && survey.answers().infos().containsKey(node.address())) {
+            problems.add(name + " answers, but not as a member. If it has an empty disk, check its --join addresses.");
+        } else if (!node.up()) {
+            problems.add(name + " is down. Start it, or give it up with `lhstore node remove " + node.id() + "`."
+                    + (node.replicas() > 0 ? " Its replicas are rebuilt on other nodes, if there are enough." : ""));
+        }
+    }
+
+    private static void note(Map<String, List<Integer>> troubles, String trouble, int group) {
+        troubles.computeIfAbsent(trouble, unused -> new ArrayList<>()).add(group);
+    }
+
+    private static String name(List<Integer> groups) {
+        String named = groups.stream().limit(GROUPS_NAMED).map(Groups::name).collect(Collectors.joining(", "));
+        return groups.size() <= GROUPS_NAMED ? named : named + " and " + (groups.size() - GROUPS_NAMED) + " more";
+    }
+
+    private static String nodes(List<Integer> ids) {
+        return ids.stream().sorted().map(id -> "node " + id).collect(Collectors.joining(" and "));
+    }
+}

@@ -1,0 +1,61 @@
+package io.lhstore.client.admin;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The state of a cluster, as its nodes report it.
+ *
+ * @param healthy every node is up, and every group has a leader and all its replicas, proven
+ * @param replicas the number that each bucket should have
+ * @param underReplicated groups with a replica that is missing, silent, unproven or catching up
+ * @param leaderless groups that serve nothing just now
+ * @param moving groups on their way to other nodes
+ * @param mayFail how many more nodes, whichever they are, may fail with every group still serving
+ * @param oracleLeader a node id, or 0
+ * @param controlLeader a node id, or 0
+ * @param problems what is wrong and what to do, in plain words
+ * @param counters the sums over the nodes that are up, since each one started
+ */
+public record Status(
+        boolean healthy,
+        int buckets,
+        int level,
+        int splitPointer,
+        int replicas,
+        long locks,
+        int underReplicated,
+        int leaderless,
+        int moving,
+        int mayFail,
+        long safePoint,
+        int oracleLeader,
+        int controlLeader,
+        Forwards forwards,
+        List<Node> nodes,
+        List<String> problems,
+        Map<String, Long> counters) {
+
+    /** Requests that took one forward, took two, or were sent back because they needed a third. */
+    public record Forwards(long one, long two, long refusedThird) {}
+
+    /**
+     * @param role any, control or relay
+     * @param state what the placement table says: up, down or draining
+     * @param up whether it answered just now
+     * @param replicas of buckets; for a node that is not up, as the table has them
+     */
+    public record Node(
+            int id,
+            String address,
+            String machine,
+            String zone,
+            String role,
+            String state,
+            boolean up,
+            int replicas,
+            int leaders,
+            long bytes,
+            boolean diskFull,
+            Map<String, Long> counters) {}
+}

@@ -1,0 +1,47 @@
+package io.lhstore.client.admin;
+
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.NodeInfo;
+import io.lhstore.protocol.wire.Placement;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A placement table, and what its members said about themselves at about the same time. */
+record Survey(Layout layout, Cluster.Answers answers) {
+    /** Without the removed ones. */
+    static List<Member> members(Layout layout) {
+        return layout.members().stream()
+                .filter(member -> member.getState() != Member.State.REMOVED)
+                .toList();
+    }
+
+    /** The oracle, the control group and the buckets, also those beyond the image. */
+    static List<Placement> placements(Layout layout) {
+        return IntStream.range(Groups.ORACLE, 2 * Integer.highestOneBit(layout.buckets()))
+                .mapToObj(layout::placement)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Null unless this very member answered: another cluster's node, or an empty one, may be at its address. */
+    @Nullable
+    NodeInfo info(int id) {
+        Member member = layout.member(id);
+        NodeInfo info = member == null ? null : answers.infos().get(member.getAddress());
+        boolean same = info != null
+                && info.getCluster() == layout.parameters().getCluster()
+                && info.getMember().getId() == id;
+        return same ? info : null;
+    }
+
+    List<NodeInfo> infos() {
+        return members(layout).stream()
+                .map(member -> info(member.getId()))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+}
