@@ -34,7 +34,7 @@ public final class Key {
         return of(row.getBytes(UTF_8), column.getBytes(UTF_8));
     }
 
-    /** @throws LimitExceededException if the row or the column is too long */
+    /** Throws {@link LimitExceededException} if the row or the column is too long. */
     public static Key of(byte[] row, byte[] column) {
         LimitExceededException.check("a row", row.length, Limits.ROW_BYTES, "bytes");
         LimitExceededException.check("a column", column.length, Limits.COLUMN_BYTES, "bytes");

@@ -40,6 +40,8 @@ public record Status(
     public record Forwards(long one, long two, long refusedThird) {}
 
     /**
+     * One member of the cluster.
+     *
      * @param role any, control or relay
      * @param state what the placement table says: up, down or draining
      * @param up whether it answered just now

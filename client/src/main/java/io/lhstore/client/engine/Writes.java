@@ -9,18 +9,19 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** A transaction's buffered writes, by encoded key. They belong to the caller's thread until it commits them. */
+/**
+ * A transaction's buffered writes, by encoded key. They belong to the caller's thread until it commits them. A write
+ * that would break a limit throws {@link LimitExceededException} and changes nothing.
+ */
 public final class Writes {
     private final NavigableMap<ByteString, Optional<ByteString>> values = new TreeMap<>(Keys.ORDER);
     private long bytes;
 
-    /** @throws LimitExceededException and changes nothing */
     public void put(ByteString key, ByteString value) {
         LimitExceededException.check("a value", value.size(), Limits.VALUE_BYTES, "bytes");
         write(key, Optional.of(value));
     }
 
-    /** @throws LimitExceededException and changes nothing */
     public void delete(ByteString key) {
         write(key, Optional.empty());
     }

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A counter that any number of transactions may add to without conflicting. Each addition writes a delta to a column of
@@ -21,6 +22,7 @@ public final class Counter {
     private static final int ADDITIONS_PER_FOLD = 1000;
     private static final int DELTAS_PER_FOLD = 50_000;
     private static final byte[] ALL_COLUMNS = {};
+    private static final AtomicLong ADDITIONS = new AtomicLong();
 
     private final Store store;
     private final byte[] row;
@@ -43,10 +45,11 @@ public final class Counter {
 
     /** Adds if and when the transaction commits. */
     public void add(Transaction transaction, long delta) {
-        // No two transactions share a start, so the column is this transaction's alone.
-        Key own = Key.of(row, bytes(transaction.timestamp()));
-        long earlier = transaction.get(own).map(Counter::number).orElse(0L);
-        transaction.put(own, bytes(earlier + delta));
+        // No two transactions share a start, and no two additions in one transaction share a number.
+        ByteBuffer column = ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(transaction.timestamp())
+                .putLong(ADDITIONS.incrementAndGet());
+        transaction.put(Key.of(row, column.array()), bytes(delta));
         if (ThreadLocalRandom.current().nextInt(ADDITIONS_PER_FOLD) == 0 && folding.compareAndSet(false, true)) {
             // A fold that fails changes nothing, and the next one does its work.
             var unused = store.transactAsync(this::fold).whenComplete((folded, failure) -> folding.set(false));

@@ -1,0 +1,94 @@
+package io.lhstore.client.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.NodeInfo;
+import io.lhstore.protocol.wire.Parameters;
+import io.lhstore.protocol.wire.Placement;
+import io.lhstore.protocol.wire.Table;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Five nodes that all host the oracle and the control group; nodes 3, 4 and 5 hold the one bucket. */
+class DiagnosisTest {
+    private final Layout layout = new Layout();
+    private final Map<Integer, NodeInfo.Builder> nodes = new HashMap<>();
+
+    DiagnosisTest() {
+        Table.Builder table = Table.newBuilder()
+                .setVersion(1)
+                .setBuckets(1)
+                .setParameters(Parameters.newBuilder().setCluster(7).setReplicas(3));
+        for (int id = 1; id <= 5; id++) {
+            Member member = Member.newBuilder().setId(id).setAddress("n" + id).build();
+            table.addMembers(member);
+            nodes.put(id, NodeInfo.newBuilder().setCluster(7).setMember(member));
+        }
+        for (int group = Groups.ORACLE; group <= 0; group++) {
+            table.addPlacements(Placement.newBuilder()
+                    .setGroup(group)
+                    .addAllReplicas(group == 0 ? List.of(3, 4, 5) : List.of(1, 2, 3, 4, 5)));
+        }
+        layout.apply(table.build());
+        nodes.get(1).addLeads(Groups.CONTROL).addLeads(Groups.ORACLE);
+        nodes.get(3).addLeads(0);
+    }
+
+    private Status status() {
+        Map<String, NodeInfo> infos = new HashMap<>();
+        nodes.forEach((id, info) -> infos.put("n" + id, info.build()));
+        return Diagnosis.of(new Survey(layout, new Cluster.Answers(infos, Map.of())));
+    }
+
+    @Test
+    void aSoundClusterMayLoseOneNode() {
+        assertThat(status()).returns(true, Status::healthy).returns(1, Status::mayFail);
+        assertThat(status().problems()).isEmpty();
+    }
+
+    @Test
+    void aNodeWithoutBucketsLeavesTheMarginAsItWas() {
+        nodes.remove(2);
+        assertThat(status())
+                .returns(false, Status::healthy)
+                .returns(1, Status::mayFail)
+                .returns(2, Status::underReplicated);
+    }
+
+    @Test
+    void aReplicaThatIsCatchingUpIsNoMargin() {
+        nodes.get(3).addReplicas(NodeInfo.Replica.newBuilder().setProven(true).addAiling(5));
+        assertThat(status()).returns(false, Status::healthy).returns(0, Status::mayFail);
+        assertThat(status().problems()).singleElement().asString().startsWith("bucket 0: catching up on node 5");
+    }
+
+    @Test
+    void theRestartRulesWaitIsNamedWithBothWaysOut() {
+        nodes.remove(3);
+        nodes.get(4).addReplicas(NodeInfo.Replica.newBuilder().setProven(false));
+        assertThat(status().leaderless()).isEqualTo(1);
+        assertThat(status().problems().get(0)).contains("bucket 0", "restart rule", "Start node 3", "node trust 4");
+    }
+
+    @Test
+    void trustIsNotSuggestedWhereItWouldNotHelp() {
+        nodes.remove(3);
+        nodes.remove(5);
+        nodes.get(4).addReplicas(NodeInfo.Replica.newBuilder().setProven(false));
+        assertThat(status().problems().get(0))
+                .contains("Start node 3 and node 5")
+                .doesNotContain("trust");
+    }
+
+    @Test
+    void anotherClustersNodeAtAMembersAddressIsNotThatMember() {
+        nodes.get(3).setCluster(8);
+        assertThat(status()).returns(false, Status::healthy).returns(1, Status::leaderless);
+        assertThat(status().nodes().get(2).up()).isFalse();
+    }
+}

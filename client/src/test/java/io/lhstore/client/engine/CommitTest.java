@@ -1,0 +1,177 @@
+package io.lhstore.client.engine;
+
+import static io.lhstore.client.engine.Script.failureOf;
+import static io.lhstore.client.engine.Script.writes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lhstore.client.CommitUnknownException;
+import io.lhstore.client.ConflictException;
+import io.lhstore.client.Outcome;
+import io.lhstore.client.UnavailableException;
+import io.lhstore.client.engine.Script.Sent;
+import io.lhstore.client.testing.Crashes.Stage;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.Response.Code;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class CommitTest {
+    private final Script script = new Script();
+    private final Txn txn = script.engine.beginRerunnable();
+
+    /** "a" is the primary, being the shorter key. */
+    private CompletableFuture<Long> lockBoth() {
+        CompletableFuture<Long> commit = txn.commit(writes("a", "bb"));
+        script.issueTimestamps();
+        script.accept("1 prewrite a", "1 prewrite bb");
+        return commit;
+    }
+
+    @Test
+    void theCommitTimestampFollowsEveryLockAndSecondariesFollowThePrimary() {
+        CompletableFuture<Long> commit = txn.commit(writes("a", "bb"));
+        script.issueTimestamps();
+        List<Sent> prewrites = script.expect("1 prewrite a", "1 prewrite bb");
+        script.answer(prewrites.get(0), Code.OK);
+        script.expect();
+        script.answer(prewrites.get(1), Code.OK);
+        long timestamp = script.issueTimestamps();
+        Sent primary = script.expectOne("1 commit a");
+        script.pass(10);
+        script.expect();
+        assertThat(commit).isNotDone();
+
+        script.answer(primary, Code.OK);
+        assertThat(commit).isCompletedWithValue(timestamp);
+        script.expect();
+        script.pass(1);
+        assertThat(script.expectOne("1 secondary bb").request().getCommit().getCommit())
+                .isEqualTo(timestamp);
+    }
+
+    @Test
+    void aRefusedPrewriteRollsBackThePrimaryAndEveryKeyThatMayBeLocked() {
+        CompletableFuture<Long> commit = txn.commit(writes("a", "bb", "cc"));
+        script.issueTimestamps();
+        script.answer(
+                script.expect("1 prewrite bb", "1 prewrite a", "1 prewrite cc").get(0), Code.CONFLICT);
+        assertThat(failureOf(commit)).isInstanceOf(ConflictException.class).hasMessageContaining("bb");
+        script.expect("1 rollback a", "1 rollback cc");
+    }
+
+    @Test
+    void aLostCommitReplyEndsUnknownWithNothingRolledBackOrRerun() {
+        CompletableFuture<Long> commit = lockBoth();
+        long timestamp = script.issueTimestamps();
+        script.pass(31_000);
+        assertThat(script.sent())
+                .map(Sent::toString)
+                .allMatch(line -> line.matches(". (commit a|renew a|timestamps 1)"));
+        CommitUnknownException unknown = (CommitUnknownException) failureOf(commit);
+        assertThat(failureOf(txn.rerun(unknown))).isSameAs(unknown);
+        // Nor may a function that turns the error into a conflict get itself rerun.
+        assertThat(txn.rerun(new ConflictException("wrapped"))).isCompletedExceptionally();
+
+        Script other = new Script();
+        CompletableFuture<Outcome> outcome = other.engine.outcome(unknown.handle());
+        other.answer(other.expectOne("1 check a"), Response.newBuilder().setTimestamp(timestamp));
+        assertThat(outcome).isCompletedWithValue(new Outcome(true, timestamp));
+        assertThatThrownBy(() -> other.engine.outcome(unknown.handle().substring(4)))
+                .isInstanceOf(IllegalArgumentException.class);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"TOO_OLD", "INVALID", "CONFLICT"})
+    void noOtherAnswerFromThePrimaryCountsAsARollback(Code code) {
+        CompletableFuture<Long> commit = lockBoth();
+        script.issueTimestamps();
+        script.answer(script.expectOne("1 commit a"), code);
+        script.pass(1000);
+        script.expect();
+        assertThat(failureOf(commit)).isInstanceOf(CommitUnknownException.class);
+    }
+
+    @Test
+    void aPrimaryThatWasRolledBackTakesTheSecondariesWithIt() {
+        CompletableFuture<Long> commit = lockBoth();
+        script.issueTimestamps();
+        script.answer(script.expectOne("1 commit a"), Code.ROLLED_BACK);
+        script.expect("1 rollback a", "1 rollback bb");
+        assertThat(failureOf(commit)).isInstanceOf(ConflictException.class);
+    }
+
+    @Test
+    void aSlowCommitRenewsItsPrimary() {
+        var unused = txn.commit(writes("a", "bb"));
+        script.issueTimestamps();
+        script.expect("1 prewrite a", "1 prewrite bb");
+        for (int i = 0; i < 3; i++) {
+            script.pass(300);
+            script.sent().stream()
+                    .filter(sent -> sent.toString().equals("1 renew a"))
+                    .findFirst()
+                    .ifPresentOrElse(renew -> script.answer(renew, Code.OK), () -> {
+                        throw new AssertionError("no renewal");
+                    });
+        }
+    }
+
+    @Test
+    void aDeadTransactionSendsNothingMore() {
+        CompletableFuture<Long> death = txn.dieAt(writes("a", "bb"), Stage.PRIMARY_COMMITTED);
+        script.issueTimestamps();
+        script.accept("1 prewrite a", "1 prewrite bb");
+        long timestamp = script.issueTimestamps();
+        script.accept("1 commit a");
+        txn.close();
+        script.pass(5000);
+        script.expect();
+        assertThat(death).isCompletedWithValue(timestamp);
+    }
+
+    @Test
+    void aLargeCommitIsWindowedAndRollsBackOnlyWhatItSent() {
+        var unused = txn.commit(
+                writes(IntStream.range(0, 5000).mapToObj(String::valueOf).toArray(String[]::new)));
+        script.issueTimestamps();
+        List<Sent> window = script.sent();
+        assertThat(window).hasSize(1024);
+        script.answer(window.get(0), Code.CONFLICT);
+        assertThat(script.sent())
+                .allMatch(sent -> sent.request().hasRollback())
+                .map(sent -> sent.request().getKey())
+                .isEqualTo(window.stream().map(sent -> sent.request().getKey()).toList());
+    }
+
+    @Test
+    void closingWaitsForADecisionAndItsSecondaries() {
+        CompletableFuture<Long> commit = lockBoth();
+        script.issueTimestamps();
+        Sent primary = script.expectOne("1 commit a");
+        CompletableFuture<Void> closed = script.engine.close();
+        script.answer(primary, Code.OK);
+        Sent secondary = script.expectOne("1 secondary bb");
+        assertThat(commit).isCompleted();
+        assertThat(closed).isNotDone();
+        script.answer(secondary, Code.OK);
+        script.expect();
+        assertThat(closed).isCompleted();
+        assertThat(script.closed).containsExactlyInAnyOrder("1", "2");
+    }
+
+    @Test
+    void closingRollsBackACommitThatIsStillLocking() {
+        CompletableFuture<Long> commit = lockBoth();
+        script.expect("2 timestamps 1");
+        CompletableFuture<Void> closed = script.engine.close();
+        script.accept("1 rollback a", "1 rollback bb");
+        script.expect();
+        assertThat(failureOf(commit)).isInstanceOf(UnavailableException.class);
+        assertThat(closed).isCompleted();
+    }
+}
