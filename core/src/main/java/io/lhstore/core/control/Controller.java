@@ -52,7 +52,7 @@ public final class Controller {
         facts = new Facts(plan, safePoint);
         splitter = new Splitter(plan, settings);
         repair = new Repair(plan, roster, placer, splitter, settings);
-        systemGroups = new SystemGroups(plan, roster);
+        systemGroups = new SystemGroups(plan, roster, settings);
         balancer = new Balancer(plan, ring, placer, splitter, settings);
         leaderBalancer = new LeaderBalancer(plan, ring, placer, splitter, settings);
         retirement = new Retirement(plan, roster);

@@ -18,6 +18,10 @@ final class Host {
     long oldestView;
 
     boolean diskFull;
+    /** A move to it got stuck, so it is not tried again before this time. */
+    long shunnedUntil;
+
+    boolean shunned;
     /** Its index in the {@link Ring}, or -1. */
     int seat = -1;
 
@@ -34,6 +38,15 @@ final class Host {
     Host(Member member) {
         this.id = member.getId();
         this.member = member;
+    }
+
+    void shun(long until) {
+        shunned = true;
+        shunnedUntil = until;
+    }
+
+    boolean welcoming() {
+        return live && !diskFull && !shunned;
     }
 
     boolean removed() {

@@ -69,7 +69,7 @@ final class Placer {
     }
 
     boolean canReceive(Host host) {
-        return host.takesBuckets() && host.movesIn < movesPerNode;
+        return host.takesBuckets() && host.movesIn < movesPerNode && !host.shunned;
     }
 
     boolean canSend(List<Host> holders) {

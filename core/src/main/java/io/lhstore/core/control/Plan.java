@@ -2,6 +2,7 @@ package io.lhstore.core.control;
 
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.Placement;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -32,6 +33,7 @@ final class Plan {
     private int indexed;
     private int bucketCount;
     private int image;
+    private int extent;
     private long version;
     private long now;
 
@@ -82,6 +84,11 @@ final class Plan {
         return image;
     }
 
+    /** Above the number of every bucket that exists or is being created. */
+    int extent() {
+        return extent;
+    }
+
     /** Those beyond the image too. */
     int bucketCount() {
         return bucketCount;
@@ -128,7 +135,7 @@ final class Plan {
             account(find(group), placement);
         }
         draft.put(group, placement);
-        while (group >= image && find(image) != null) {
+        while (find(image) != null) {
             image++;
         }
     }
@@ -179,6 +186,7 @@ final class Plan {
             weigh(old, before, -1);
         }
         weigh(placement, after, 1);
+        extent = Math.max(extent, 1 + (placement.getSplit() ? Lh.child(bucket, placement.getLevel()) : bucket));
         for (Host host : before) {
             if (!after.contains(host)) {
                 host.buckets.rem(bucket);

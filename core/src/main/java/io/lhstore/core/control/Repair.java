@@ -113,6 +113,9 @@ final class Repair {
         if (!overdue && target.getFirst().live && target.stream().allMatch(sound)) {
             return;
         }
+        if (overdue && Host.majorityLive(roster.get(placement.getReplicasList()))) {
+            move.newcomers().forEach(host -> host.shun(plan.now() + 2 * patience));
+        }
         int replicas = plan.parameters().getReplicas();
         // The old holders may still have the data, so going back to them is the cheapest way out.
         List<Host> kept = Stream.concat(

@@ -9,8 +9,8 @@ import java.util.List;
  * follow from the ids alone, by the golden ratio, so nodes that join together (often one machine's) land evenly spaced.
  */
 final class Ring {
-    /** A replica is placed at most this many seats from the others, which gives a node 22 peers. */
-    static final int REACH = 11;
+    /** A replica is placed at most this many seats from the others, which gives a node 28 peers. */
+    static final int REACH = 14;
 
     /** Joins push replicas apart. They may stay up to this far, which gives a node 32 peers. */
     static final int STRETCH = 16;

@@ -93,6 +93,7 @@ final class Roster {
         for (Host host : hosts) {
             long silence = now - host.heardAt;
             host.live = silence < downMillis && !host.removed();
+            host.shunned = now < host.shunnedUntil;
             host.lost = silence >= downMillis + repairMillis;
             if (host.live) {
                 oldestView = Math.min(oldestView, host.oldestView);

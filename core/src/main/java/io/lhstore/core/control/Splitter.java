@@ -30,7 +30,8 @@ final class Splitter {
         double byLoad = Math.ceil(plan.totalBytes() / full);
         long early =
                 Math.min(enoughToSpread(nodes, settings), plan.totalBytes() / settings.get(Setting.EARLY_SPLIT_BYTES));
-        wanted = (int) Math.min(MOST_BUCKETS, Math.max(byLoad, (double) early));
+        // If the data has shrunk since a split was ordered, those before it must still be made.
+        wanted = Math.clamp(Math.max((long) byLoad, early), plan.extent(), MOST_BUCKETS);
 
         int level = Lh.level(plan.image());
         int atOnce = Math.max(settings.getInt(Setting.SPLITS_AT_ONCE), nodes);

@@ -1,14 +1,17 @@
 package io.lhstore.core.control;
 
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Placement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** Chooses the hosts of the control group and of the oracle. */
 final class SystemGroups {
@@ -17,8 +20,12 @@ final class SystemGroups {
 
     private final Plan plan;
     private final Roster roster;
+    private final long patienceMillis;
+    /** For each group, since when it has been moving to its present target. */
+    private final Map<Integer, Long> movingSince = new HashMap<>();
 
-    SystemGroups(Plan plan, Roster roster) {
+    SystemGroups(Plan plan, Roster roster, Settings settings) {
+        this.patienceMillis = settings.get(Setting.MOVE_PATIENCE_MILLIS);
         this.plan = plan;
         this.roster = roster;
     }
@@ -39,7 +46,7 @@ final class SystemGroups {
         long available = dedicated >= SMALL ? dedicated : candidates.size();
         long size = available >= LARGE ? LARGE : Math.min(SMALL, available);
         List<Host> chosen = new ArrayList<>(fixed);
-        candidates.removeIf(host -> fixed.contains(host) || !(current.contains(host) || (host.live && !host.diskFull)));
+        candidates.removeIf(host -> fixed.contains(host) || !(current.contains(host) || host.welcoming()));
         Comparator<Host> preference = Comparator.comparing((Host host) -> host.lost)
                 .thenComparing(host -> !dedicated(host))
                 .thenComparingLong(host -> count(chosen, host::sharesMachine))
@@ -67,16 +74,24 @@ final class SystemGroups {
     private void order(int group, int otherGroup) {
         Placement placement = plan.get(group);
         List<Host> current = plan.hosts(placement);
-        // A newcomer that has gone silent gets no grace period, since it may hold nothing.
         List<Host> holders = roster.get(placement.getReplicasList());
-        List<Host> sound = Stream.concat(current.stream().filter(host -> host.live), holders.stream())
-                .distinct()
-                .filter(host -> current.contains(host) || !current.stream().allMatch(other -> other.live))
-                .toList();
-        List<Host> chosen = choose(roster.all(), List.of(), sound);
+        boolean moving = placement.getTargetCount() > 0;
+        if (!moving) {
+            movingSince.remove(group);
+        } else if (plan.now() - movingSince.computeIfAbsent(group, unused -> plan.now()) > patienceMillis) {
+            movingSince.remove(group);
+            current.stream()
+                    .filter(host -> !holders.contains(host))
+                    .forEach(host -> host.shun(plan.now() + 2 * patienceMillis));
+        }
+        // A newcomer gets no grace period, since it may hold nothing. The holders that it was to replace come back.
+        List<Host> incumbents = new ArrayList<>(current);
+        if (incumbents.removeIf(host -> !holders.contains(host) && !host.welcoming())) {
+            holders.stream().filter(host -> !current.contains(host)).forEach(incumbents::add);
+        }
+        List<Host> chosen = choose(roster.all(), List.of(), incumbents);
         boolean same = chosen.size() == current.size() && current.containsAll(chosen);
-        boolean handoverStuck = placement.getTargetCount() > 0 && !current.getFirst().live;
-        if ((same && !handoverStuck) || chosen.size() < Math.min(SMALL, current.size())) {
+        if ((same && (!moving || current.getFirst().live)) || chosen.size() < Math.min(SMALL, current.size())) {
             return;
         }
         Host otherLeader = plan.hosts(plan.get(otherGroup)).getFirst();
@@ -84,6 +99,7 @@ final class SystemGroups {
                 .thenComparing(host -> !host.equals(current.getFirst()))
                 .thenComparing(host -> host.equals(otherLeader)));
         if (!chosen.equals(current)) {
+            movingSince.remove(group);
             plan.move(placement, chosen);
         }
     }

@@ -56,7 +56,7 @@ public enum Setting {
     /** A move gets another target after this long, plus an allowance for its size. */
     MOVE_PATIENCE_MILLIS(30_000),
     /** The balancer acts on nodes that are further than this from the mean. */
-    BALANCE_PERCENT(4),
+    BALANCE_PERCENT(5),
     /** The least time between two steps of the safe point. With a long retention time they are rarer. */
     FENCE_MILLIS(2000),
     /** Forward as the LH* paper does, from the addressed bucket's level, and not straight to the known owner. */

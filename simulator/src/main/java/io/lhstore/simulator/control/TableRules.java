@@ -1,0 +1,100 @@
+package io.lhstore.simulator.control;
+
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.Placement;
+import io.lhstore.protocol.wire.Table;
+import java.util.HashSet;
+import java.util.List;
+
+/** Checks each change of the table against what is really so. */
+final class TableRules {
+    /** A node that stopped or started this recently may count as either. */
+    private static final long DOUBT_MILLIS = 5000;
+
+    private final Layout layout;
+    private final ModelFile file;
+    private final List<ModelNode> nodes;
+
+    TableRules(Layout layout, ModelFile file, List<ModelNode> nodes) {
+        this.layout = layout;
+        this.file = file;
+        this.nodes = nodes;
+    }
+
+    /** To be called before the change applies. */
+    void check(Table change, long now) {
+        long oldestView = nodes.stream()
+                .filter(node -> steady(node, now))
+                .mapToLong(node -> node.view)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        for (Placement entry : change.getPlacementsList()) {
+            ModelGroup group = file.group(entry.getGroup());
+            Placement old = layout.placement(entry.getGroup());
+            require(entry.getVersion() == change.getVersion(), "an entry changes without its version", entry);
+            require(entry.getLevel() <= group.level, "a split is recorded before it happened", entry);
+            require(
+                    entry.getConfigIndex() < group.configIndex
+                            || entry.getReplicasList().containsAll(group.voters),
+                    "a voter is told to delete its replica",
+                    entry);
+            if (old != null) {
+                checkStep(old, entry);
+                boolean repair = !old.getReplicasList().stream().allMatch(id -> steady(file.node(id), now));
+                require(
+                        !Groups.isBucket(group.number)
+                                || !ordersNewHome(old, entry)
+                                || repair
+                                || group.homeVersion <= oldestView,
+                        "a home changes again before every node knows of its last change",
+                        entry);
+            }
+            if (old == null || old.getLevel() != entry.getLevel() || old.getReplicas(0) != entry.getReplicas(0)) {
+                group.homeVersion = change.getVersion();
+            }
+        }
+        for (int bucket = layout.buckets(); bucket < change.getBuckets(); bucket++) {
+            require(file.find(bucket) != null, "the image has a bucket that does not exist", bucket);
+        }
+        require(change.getSafePoint() >= layout.safePoint(), "the safe point goes back", change.getSafePoint());
+        require(
+                change.getSafePoint() == layout.safePoint()
+                        || file.buckets().allMatch(group -> group.clean >= change.getSafePoint()),
+                "the safe point passes a bucket that is not clean",
+                change.getSafePoint());
+    }
+
+    private static void checkStep(Placement old, Placement entry) {
+        require(entry.getConfigIndex() >= old.getConfigIndex(), "a configuration goes back", entry);
+        require(
+                !old.getSplit() || entry.getSplit() || entry.getLevel() > old.getLevel(),
+                "a split is withdrawn",
+                entry);
+        List<Integer> wanted = ModelGroup.wanted(entry);
+        require(new HashSet<>(wanted).size() == wanted.size(), "a node is named twice", entry);
+        require(wanted.size() >= Math.min(3, ModelGroup.wanted(old).size()), "a group shrinks below three", entry);
+    }
+
+    private static boolean ordersNewHome(Placement old, Placement entry) {
+        return (entry.getSplit() && (!old.getSplit() || entry.getLevel() > old.getLevel()))
+                || (old.getTargetCount() == 0
+                        && entry.getConfigIndex() == old.getConfigIndex()
+                        && ModelGroup.wanted(entry).getFirst() != old.getReplicas(0));
+    }
+
+    private boolean steady(ModelNode node, long now) {
+        Member member = layout.member(node.id());
+        return node.alive
+                && now - node.changedAt > DOUBT_MILLIS
+                && member != null
+                && member.getState() != Member.State.REMOVED;
+    }
+
+    private static void require(boolean condition, String broken, Object detail) {
+        if (!condition) {
+            throw new AssertionError(broken + ": " + detail);
+        }
+    }
+}
