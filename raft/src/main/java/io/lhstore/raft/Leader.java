@@ -190,7 +190,12 @@ public final class Leader {
         switch (message.getKind()) {
             case APPENDED -> appended(follower, message);
             case REFUSED -> refused(follower, message);
-            case NEED_SNAPSHOT -> needsSnapshot(follower);
+            case NEED_SNAPSHOT -> {
+                // It takes no snapshot from before what it has applied, and the group may commit nothing without it.
+                raft.commitThrough(Math.min(message.getCommit(), log.last()));
+                follower.proven = message.getProven();
+                needsSnapshot(follower);
+            }
             case CONFIRMED -> {
                 follower.confirmed(message.getRound(), message.getProven());
                 countConfirmations();

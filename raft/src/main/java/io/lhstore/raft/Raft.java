@@ -221,6 +221,11 @@ public final class Raft {
         }
     }
 
+    /** Starts a pre-vote at the next tick, ahead of the other replicas. */
+    public void campaignSoon() {
+        campaignAt = host.now();
+    }
+
     /** Campaigns at once, without a pre-vote: for a group that is known to have no leader. */
     public void takeOver() {
         campaign(false);
@@ -268,7 +273,7 @@ public final class Raft {
         hearLeader(from, message.getTerm());
         long previous = message.getIndex();
         if (hollow) {
-            sendAfterSync(from, message(Kind.NEED_SNAPSHOT));
+            sendAfterSync(from, message(Kind.NEED_SNAPSHOT).setCommit(commit).setProven(proven));
             return;
         }
         if (previous > commit && !log.has(previous, message.getLogTerm())) {

@@ -1,0 +1,170 @@
+package io.lhstore.core.bucket;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.RowChange;
+import io.lhstore.core.replica.Machine;
+import io.lhstore.core.replica.Replica;
+import io.lhstore.core.replica.Service;
+import io.lhstore.core.replica.Tenure;
+import io.lhstore.core.runtime.Messages;
+import io.lhstore.core.runtime.SharedRows;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.BucketImage;
+import io.lhstore.protocol.wire.Command;
+import io.lhstore.protocol.wire.Commands;
+import io.lhstore.protocol.wire.LogPoint;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+
+/** A bucket as of its last applied entry. Locks live here and in the log; only their outcomes reach the rows. */
+public final class Bucket implements Machine {
+    private final int number;
+    private final SharedRows rows;
+    private final BiFunction<Bucket, Tenure, Service> services;
+    private final Map<ByteString, Command> locks = new HashMap<>();
+    private final List<LogPoint> splits;
+    private int level;
+    private long fence;
+    private long clean;
+    private long newest;
+    private long lockBytes;
+
+    public Bucket(int number, BucketImage image, SharedRows rows, BiFunction<Bucket, Tenure, Service> services) {
+        this.number = number;
+        this.rows = rows;
+        this.services = services;
+        level = image.getLevel();
+        fence = image.getFence();
+        newest = image.getNewest();
+        splits = new ArrayList<>(image.getSplitsList());
+        image.getLocksList().forEach(this::lock);
+    }
+
+    public int number() {
+        return number;
+    }
+
+    @Override
+    public int level() {
+        return level;
+    }
+
+    public Range range() {
+        return Range.of(number, level);
+    }
+
+    @Override
+    public List<LogPoint> splits() {
+        return Collections.unmodifiableList(splits);
+    }
+
+    /** Each is the command that took it. */
+    public Collection<Command> locks() {
+        return Collections.unmodifiableCollection(locks.values());
+    }
+
+    public long lockBytes() {
+        return lockBytes;
+    }
+
+    public long fence() {
+        return fence;
+    }
+
+    /** No lock that started below this exists, or ever will. */
+    public long clean() {
+        if (clean < fence && locks.values().stream().allMatch(lock -> lock.getStart() >= fence)) {
+            clean = fence;
+        }
+        return clean;
+    }
+
+    /** No version or rollback marker is newer than this. */
+    public long newest() {
+        return newest;
+    }
+
+    @Override
+    public Service serve(Tenure tenure) {
+        return services.apply(this, tenure);
+    }
+
+    @Override
+    public ByteString save() {
+        return image().addAllLocks(locks.values()).addAllSplits(splits).build().toByteString();
+    }
+
+    @Override
+    public void apply(ByteString entry, Replica replica) {
+        for (Command command : Messages.parse(Commands.parser(), entry).getCommandsList()) {
+            switch (command.getKind()) {
+                case LOCK -> lock(command);
+                case COMMIT -> commit(command);
+                case ROLLBACK -> rollBack(command);
+                case FENCE -> fence = Math.max(fence, command.getStart());
+                case SPLIT -> split(replica);
+                case UNRECOGNIZED -> throw new IllegalStateException("a command from a newer version");
+            }
+        }
+    }
+
+    private void lock(Command lock) {
+        if (locks.put(lock.getKey(), lock) != null) {
+            throw new IllegalStateException("a key of bucket " + number + " was locked twice");
+        }
+        lockBytes += size(lock);
+    }
+
+    private void commit(Command commit) {
+        Command lock = locks.remove(commit.getKey());
+        if (lock == null || lock.getStart() != commit.getStart()) {
+            throw new IllegalStateException("a commit in bucket " + number + " has no lock");
+        }
+        lockBytes -= size(lock);
+        newest = Math.max(newest, commit.getCommit());
+        rows.change(new RowChange.Version(
+                lock.getKey(), lock.getStart(), commit.getCommit(), lock.hasValue() ? lock.getValue() : null));
+    }
+
+    private void rollBack(Command rollback) {
+        Command lock = locks.get(rollback.getKey());
+        if (lock != null && lock.getStart() == rollback.getStart()) {
+            locks.remove(lock.getKey());
+            lockBytes -= size(lock);
+        }
+        newest = Math.max(newest, rollback.getStart());
+        rows.change(new RowChange.RollbackMarker(rollback.getKey(), rollback.getStart()));
+    }
+
+    private void split(Replica replica) {
+        LogPoint entry = replica.raft().appliedPoint();
+        splits.add(LogPoint.newBuilder()
+                .setIndex(entry.getIndex())
+                .setTerm(entry.getTerm())
+                .build());
+        int childNumber = Lh.child(number, level++);
+        Range kept = range();
+        List<Command> moved = locks.values().stream()
+                .filter(lock -> !kept.contains(Keys.position(lock.getKey())))
+                .toList();
+        moved.forEach(lock -> locks.remove(lock.getKey()));
+        Bucket child = new Bucket(childNumber, image().addAllLocks(moved).build(), rows, services);
+        lockBytes -= child.lockBytes;
+        replica.fork(childNumber, child);
+    }
+
+    private BucketImage.Builder image() {
+        return BucketImage.newBuilder().setLevel(level).setFence(fence).setNewest(newest);
+    }
+
+    private static int size(Command lock) {
+        return lock.getKey().size() + lock.getPrimary().size() + lock.getValue().size();
+    }
+}

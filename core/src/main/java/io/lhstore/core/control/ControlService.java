@@ -1,0 +1,55 @@
+package io.lhstore.core.control;
+
+import io.lhstore.core.replica.Service;
+import io.lhstore.core.replica.Tenure;
+import io.lhstore.core.runtime.Call;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.Report;
+import io.lhstore.protocol.wire.Table;
+
+/** Runs a {@link Controller} for one tenure, and replicates its changes one at a time. */
+public final class ControlService implements Service {
+    private final Layout layout;
+    private final Tenure tenure;
+    private final Context context;
+    private final Controller controller;
+    private final long id;
+    private boolean changing;
+
+    ControlService(Layout layout, Tenure tenure) {
+        this.layout = layout;
+        this.tenure = tenure;
+        context = tenure.context();
+        controller = new Controller(layout, context.settings, context.random, context.now());
+        id = context.random.nextLong() | 1;
+    }
+
+    /** Differs between tenures, since each starts with no facts. */
+    public long id() {
+        return id;
+    }
+
+    /** The applied table, which may be ahead of the one that this node follows. */
+    public Layout layout() {
+        return layout;
+    }
+
+    public void onReport(Report report) {
+        controller.onReport(report, context.now());
+    }
+
+    @Override
+    public void serve(Call call) {
+        call.reply(controller.onAdmin(call.request().getAdmin()));
+    }
+
+    @Override
+    public void tick() {
+        Table change = changing ? null : controller.nextChange(context.now());
+        if (change != null) {
+            changing = true;
+            tenure.propose(change.toByteString(), () -> changing = false);
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package io.lhstore.core.node;
+
+import io.lhstore.core.io.DamagedException;
+import io.lhstore.core.io.Environment;
+import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.Rows;
+import io.lhstore.core.io.Workers.Lane;
+import io.lhstore.core.replica.Replicas;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Messages;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.wire.Checkpoint;
+import io.lhstore.protocol.wire.LogBatch;
+import io.lhstore.protocol.wire.LogRecord;
+
+/**
+ * The node's durable state is a checkpoint, stored with the rows, and the log after it. This takes checkpoints, so
+ * that the log can be dropped, and starts the node from the last one.
+ */
+final class Checkpoints {
+    private final Context context;
+    private final Environment environment;
+    private final Replicas replicas;
+    private final Membership membership;
+    private final long everyBytes;
+    private long logBytesAtLast;
+    private boolean saving;
+
+    private long replayedSequence;
+    private long replayedBytes;
+    private long bytesAtLastTrim;
+
+    Checkpoints(Context context, Environment environment, Replicas replicas, Membership membership) {
+        this.context = context;
+        this.environment = environment;
+        this.replicas = replicas;
+        this.membership = membership;
+        everyBytes = context.settings.get(Setting.CHECKPOINT_BYTES);
+    }
+
+    void recover() {
+        Checkpoint checkpoint =
+                Messages.parse(Checkpoint.parser(), environment.rows().checkpoint());
+        long rowsSequence = environment.rows().sequence();
+        membership.follow(checkpoint.getTable());
+        context.raiseSafePoint(checkpoint.getSafePoint());
+        checkpoint.getReplicasList().forEach(replicas::restore);
+        replayedSequence = checkpoint.getSequence();
+        environment.log().replay(replayedSequence, batch -> {
+            replay(batch);
+            context.rows.writeReplayed(Math.max(rowsSequence, replayedSequence), false);
+        });
+        if (replayedSequence < rowsSequence) {
+            throw new DamagedException("the log is older than the rows", null);
+        }
+        context.rows.writeReplayed(replayedSequence, true);
+        context.log.endReplay(replayedSequence, replayedBytes);
+    }
+
+    /** What a restart would replay. */
+    long logBytes() {
+        return context.log.totalBytes() - logBytesAtLast;
+    }
+
+    /** Syncs what has gathered in the log. A checkpoint is taken here, so that it falls between two batches. */
+    void syncLog() {
+        if (!context.log.wantsSync()) {
+            return;
+        }
+        if (saving || logBytes() < everyBytes) {
+            context.log.sync();
+            return;
+        }
+        Checkpoint.Builder checkpoint = Checkpoint.newBuilder()
+                .setTable(context.layout.since(0))
+                .setSafePoint(context.safePoint())
+                .addAllReplicas(replicas.save());
+        long sequence = context.log.sync();
+        saving = true;
+        logBytesAtLast = context.log.totalBytes();
+        context.rows.change(new RowChange.SaveCheckpoint(
+                checkpoint.setSequence(sequence).build().toByteString()));
+        context.rows.afterWritten(() -> context.rows.inBulk(Rows::flush, () -> dropLog(sequence)));
+    }
+
+    private void dropLog(long sequence) {
+        environment
+                .workers()
+                .run(
+                        Lane.LOG,
+                        () -> {
+                            environment.log().dropThrough(sequence);
+                            return Counter.CHECKPOINTS;
+                        },
+                        counter -> {
+                            context.count(counter);
+                            saving = false;
+                        });
+    }
+
+    private void replay(LogBatch batch) {
+        for (LogRecord record : batch.getRecordsList()) {
+            if (record.hasTable()) {
+                membership.follow(record.getTable());
+            } else if (record.hasSafePoint()) {
+                context.raiseSafePoint(record.getSafePoint());
+            } else {
+                replicas.replay(record);
+            }
+        }
+        replayedSequence = batch.getSequence();
+        replayedBytes += batch.getSerializedSize();
+        if (replayedBytes - bytesAtLastTrim > context.settings.get(Setting.TAIL_BYTES) / 8) {
+            bytesAtLastTrim = replayedBytes;
+            replicas.limitTails();
+        }
+    }
+}

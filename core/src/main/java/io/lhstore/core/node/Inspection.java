@@ -1,0 +1,73 @@
+package io.lhstore.core.node;
+
+import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.replica.Machine;
+import io.lhstore.core.replica.Replica;
+import io.lhstore.core.replica.Replicas;
+import io.lhstore.core.txn.BucketService;
+import io.lhstore.protocol.wire.NodeInfo;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.raft.Leader;
+import io.lhstore.raft.Raft;
+import java.util.Comparator;
+import java.util.stream.Stream;
+
+/** Describes a node's replicas and locks, for {@code status} and its kin. */
+final class Inspection {
+    private Inspection() {}
+
+    static void describe(Replicas replicas, Request.Inspect what, NodeInfo.Builder info) {
+        for (Replica replica : replicas.all()) {
+            Machine machine = replica.machine();
+            if (machine == null) {
+                continue;
+            }
+            boolean leads = replica.raft().leading() instanceof Leader leader && leader.isCurrent();
+            if (leads) {
+                info.addLeads(replica.group());
+            }
+            if (machine instanceof Bucket bucket) {
+                info.setReplicaCount(info.getReplicaCount() + 1).setBytes(info.getBytes() + replica.bytes());
+                if (leads) {
+                    info.setLeaderCount(info.getLeaderCount() + 1)
+                            .setLockCount(info.getLockCount() + bucket.locks().size());
+                }
+            }
+            NodeInfo.Replica described = describe(replica, machine);
+            if (what.getAllReplicas()
+                    || described.getLeader() == 0
+                    || !described.getProven()
+                    || described.getAilingCount() > 0) {
+                info.addReplicas(described);
+            }
+        }
+        if (what.getLocks() > 0) {
+            replicas.all().stream()
+                    .flatMap(
+                            replica -> replica.service() instanceof BucketService bucket ? bucket.locks() : Stream.of())
+                    .sorted(Comparator.comparingLong(NodeInfo.Lock::getStart))
+                    .limit(what.getLocks())
+                    .forEach(info::addLocks);
+        }
+    }
+
+    private static NodeInfo.Replica describe(Replica replica, Machine machine) {
+        Raft raft = replica.raft();
+        NodeInfo.Replica.Builder described = NodeInfo.Replica.newBuilder()
+                .setGroup(replica.group())
+                .setLevel(machine.level())
+                .setLeader(raft.leaderId())
+                .setProven(raft.isProven())
+                .setTerm(raft.term())
+                .setApplied(raft.applied())
+                .setBytes(replica.bytes())
+                .setConfiguration(raft.configuration());
+        Leader leader = raft.leading();
+        if (leader != null) {
+            raft.configuration().getVotersList().stream()
+                    .filter(voter -> !leader.isHealthy(voter))
+                    .forEach(described::addAiling);
+        }
+        return described.build();
+    }
+}

@@ -1,0 +1,218 @@
+package io.lhstore.core.node;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.control.ControlGroup;
+import io.lhstore.core.io.Environment;
+import io.lhstore.core.oracle.Oracle;
+import io.lhstore.core.replica.Machine;
+import io.lhstore.core.replica.Replica;
+import io.lhstore.core.replica.Replicas;
+import io.lhstore.core.routing.Admission;
+import io.lhstore.core.routing.Directory;
+import io.lhstore.core.routing.Router;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Messages;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
+import io.lhstore.core.txn.BucketService;
+import io.lhstore.core.txn.RecentWrites;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.BucketImage;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.NodeInfo;
+import io.lhstore.protocol.wire.PeerMessage;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.Response.Code;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node, as a single-threaded state machine. Frames, ticks and finished disk work go in; frames and disk work come
+ * out at {@link #flush}. After any exception it must not be used again.
+ */
+public final class Node {
+    private final Context context;
+    private final RecentWrites recentWrites;
+    private final Replicas replicas;
+    private final Admission admission;
+    private final Router router;
+    private final Membership membership;
+    private final Reporter reporter;
+    private final Checkpoints checkpoints;
+    private final Upkeep upkeep;
+    private final boolean startedEmpty;
+
+    /**
+     * Replays the log on the calling thread.
+     *
+     * @param self this node's address, machine, zone and role
+     * @param seeds addresses of nodes of its cluster
+     * @throws io.lhstore.core.io.DamagedException if the disk fails a check
+     * @throws MisconfiguredException if the disk is another node's
+     */
+    public Node(Member self, List<String> seeds, Settings settings, Environment environment) {
+        context = new Context(settings, environment);
+        recentWrites = new RecentWrites(settings.getInt(Setting.RECENT_WRITE_SLOTS));
+        replicas = new Replicas(context, this::load);
+        admission = new Admission(context);
+        Directory directory = new Directory(context, replicas);
+        router = new Router(context, replicas, directory, admission);
+        membership = new Membership(self, seeds, context, replicas);
+        reporter = new Reporter(context, replicas, membership, directory, router, admission);
+        checkpoints = new Checkpoints(context, environment, replicas, membership);
+        upkeep = new Upkeep(context, replicas, admission, environment.log());
+        checkpoints.recover();
+        startedEmpty = !membership.isMember();
+        if (settings.isOn(Setting.TRUST_DISK)) {
+            trustDisk();
+        }
+    }
+
+    /** From a client or a peer. Answers to a client go to the same connection number. */
+    public void receive(long connection, Frame frame) {
+        long cluster = context.layout.parameters().getCluster();
+        boolean ours = membership.isMember() && frame.getCluster() == cluster;
+        int from = frame.getFrom();
+        if (ours && from != 0 && from != context.self()) {
+            receiveFromPeer(from, frame);
+        } else if (from == 0) {
+            boolean foreign = membership.isMember() && !ours && frame.getCluster() != 0;
+            for (Request request : frame.getRequestsList()) {
+                receiveFromClient(connection, request, foreign);
+            }
+        }
+        for (PeerMessage message : frame.getPeerList()) {
+            if (message.hasWelcome()) {
+                membership.onWelcome(from, message.getWelcome());
+            } else if (message.hasJoin() && membership.isMember() && !membership.answerJoin(message.getJoin())) {
+                reporter.introduce(message.getJoin());
+            }
+        }
+    }
+
+    /** Call every {@link Setting#TICK_MILLIS}. */
+    public void tick(long monotonicMillis, long wallMillis) {
+        context.clock.tick(monotonicMillis, wallMillis);
+        membership.tick();
+        if (membership.isMember()) {
+            replicas.tick();
+            router.tick();
+            reporter.tick();
+            upkeep.tick();
+            context.rows.hurry();
+        }
+    }
+
+    /** Call after each run of the other calls and of finished disk work. The longer the run, the less each costs. */
+    public void flush() {
+        do {
+            context.log.runReadyActions();
+            router.flush();
+            replicas.flush();
+            context.rows.flush();
+        } while (context.log.hasReadyActions() || router.hasWork() || replicas.hasWork());
+        if (membership.isMember()) {
+            checkpoints.syncLog();
+        }
+        context.outbox.flush(context.self(), admission.isDiskFull());
+    }
+
+    public NodeInfo inspect(Request.Inspect what) {
+        NodeInfo.Builder info = NodeInfo.newBuilder()
+                .setMember(membership.self())
+                .setCluster(context.layout.parameters().getCluster())
+                .setTableVersion(context.layout.version())
+                .setDiskFull(admission.isDiskFull())
+                .setLogBytes(checkpoints.logBytes())
+                .setSafePoint(context.safePoint())
+                .putAllCounters(context.counters.byName());
+        Inspection.describe(replicas, what, info);
+        return info.build();
+    }
+
+    private void receiveFromPeer(int from, Frame frame) {
+        context.peers.heard(from, frame.getDiskFull(), context.now());
+        frame.getRaftList().forEach(message -> replicas.receive(from, message));
+        frame.getResponsesList().forEach(router::answered);
+        frame.getRequestsList().forEach(request -> router.fromPeer(from, request));
+        for (PeerMessage message : frame.getPeerList()) {
+            switch (message.getKindCase()) {
+                case REPORT -> reporter.onReport(message.getReport());
+                case DIRECTIVE -> reporter.onDirective(message.getDirective());
+                case SNAPSHOT_PART -> replicas.receive(from, message.getSnapshotPart(), admission.isDiskFull());
+                case SNAPSHOT_ACK -> replicas.receive(message.getSnapshotAck());
+                case JOIN, WELCOME, KIND_NOT_SET -> {}
+            }
+        }
+    }
+
+    private void receiveFromClient(long connection, Request request, boolean foreign) {
+        Response.Builder response = foreign
+                ? refusal(Code.WRONG_CLUSTER, "this node belongs to another cluster")
+                : answerForThisNode(request);
+        if (response == null) {
+            router.fromClient(connection, request);
+        } else if (request.getId() != 0) {
+            context.outbox.reply(connection, response.setId(request.getId()).build());
+        }
+    }
+
+    /** Null if the request is for a group's leader. One with no operation is a ping. */
+    private Response.@Nullable Builder answerForThisNode(Request request) {
+        AdminRequest admin = request.getAdmin();
+        if (request.hasInspect()) {
+            return Response.newBuilder().setInfo(inspect(request.getInspect()));
+        } else if (admin.hasInit()) {
+            return init(admin.getInit());
+        } else if (!membership.isMember()) {
+            return refusal(Code.NOT_INITIALIZED, "the node is in no cluster yet: run `lhstore init`, or check --join");
+        } else if (request.hasFetchTable()) {
+            return Response.newBuilder()
+                    .setTable(context.layout.since(request.getFetchTable().getSince()));
+        } else if (admin.hasTrust()) {
+            return trustDisk()
+                    ? Response.newBuilder()
+                    : refusal(Code.INVALID, "the node started with an empty or damaged disk, which can't be current");
+        }
+        return request.getOperationCase() == Request.OperationCase.OPERATION_NOT_SET ? Response.newBuilder() : null;
+    }
+
+    private Response.Builder init(AdminRequest.Init init) {
+        try {
+            membership.init(init);
+            return Response.newBuilder();
+        } catch (IllegalArgumentException e) {
+            return refusal(Code.INVALID, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private boolean trustDisk() {
+        for (Replica replica : replicas.all()) {
+            if (!startedEmpty && replica.raft().lastIndex() > 0) {
+                replicas.trust(replica);
+            }
+        }
+        return !startedEmpty;
+    }
+
+    private Machine load(int group, ByteString state) {
+        return switch (group) {
+            case Groups.CONTROL -> new ControlGroup(state);
+            case Groups.ORACLE -> new Oracle(state);
+            default ->
+                new Bucket(
+                        group,
+                        Messages.parse(BucketImage.parser(), state),
+                        context.rows,
+                        (bucket, tenure) -> new BucketService(bucket, tenure, recentWrites));
+        };
+    }
+
+    private static Response.Builder refusal(Code code, String detail) {
+        return Response.newBuilder().setCode(code).setDetail(detail);
+    }
+}

@@ -1,0 +1,201 @@
+package io.lhstore.core.node;
+
+import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.control.ControlService;
+import io.lhstore.core.oracle.OracleService;
+import io.lhstore.core.replica.Machine;
+import io.lhstore.core.replica.Replica;
+import io.lhstore.core.replica.Replicas;
+import io.lhstore.core.routing.Admission;
+import io.lhstore.core.routing.Directory;
+import io.lhstore.core.routing.Router;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Period;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.Directive;
+import io.lhstore.protocol.wire.GroupFact;
+import io.lhstore.protocol.wire.LogPoint;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.PeerMessage;
+import io.lhstore.protocol.wire.Placement;
+import io.lhstore.protocol.wire.Report;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The node's exchange with the control group: reports go up, and the table comes down. */
+final class Reporter {
+    /** Every fact is repeated once in this many reports, in case one was lost. */
+    private static final int ROTATION = 25;
+
+    /** After this many reports with no answer from a leader, others are tried. */
+    private static final int PATIENCE = 3;
+
+    private final Context context;
+    private final Replicas replicas;
+    private final Membership membership;
+    private final Directory directory;
+    private final Router router;
+    private final Admission admission;
+    private final Period period;
+    private final Map<Integer, GroupFact> told = new HashMap<>();
+    private long controlTerm;
+    private int reports;
+    private int unanswered;
+
+    Reporter(
+            Context context,
+            Replicas replicas,
+            Membership membership,
+            Directory directory,
+            Router router,
+            Admission admission) {
+        this.context = context;
+        this.replicas = replicas;
+        this.membership = membership;
+        this.directory = directory;
+        this.router = router;
+        this.admission = admission;
+        period = context.every(Setting.REPORT_MILLIS);
+    }
+
+    void tick() {
+        if (!period.isDue()) {
+            return;
+        }
+        Report report = report();
+        int leader = directory.leaderOf(Groups.CONTROL);
+        if (++unanswered > PATIENCE) {
+            context.peers.suspect(leader, context.now());
+            askAnybody(report);
+        }
+        deliver(leader, report);
+    }
+
+    /** Asks the control group for an id for a new node, which goes on asking until the table has it. */
+    void introduce(Member joiner) {
+        deliver(
+                directory.leaderOf(Groups.CONTROL),
+                Report.newBuilder().setMember(joiner).build());
+    }
+
+    void onReport(Report report) {
+        ControlService control = control();
+        if (control != null) {
+            control.onReport(report);
+        }
+        if (report.getMember().getId() == 0) {
+            return;
+        }
+        Replica replica = replicas.find(Groups.CONTROL);
+        Directive.Builder directive = Directive.newBuilder()
+                .setLeader(replica == null ? 0 : replica.raft().leaderId())
+                .setTerm(control == null ? 0 : control.id());
+        Layout layout = control == null ? context.layout : control.layout();
+        if (layout.version() > report.getTableVersion()) {
+            directive.setTable(layout.since(report.getTableVersion()));
+        }
+        if (report.getMember().getId() == context.self()) {
+            onDirective(directive.build());
+        } else {
+            context.outbox.send(
+                    report.getMember().getAddress(),
+                    PeerMessage.newBuilder().setDirective(directive).build());
+        }
+    }
+
+    void onDirective(Directive directive) {
+        directory.learn(Groups.CONTROL, directive.getLeader());
+        if (directive.getTerm() != 0) {
+            unanswered = 0;
+            if (directive.getTerm() != controlTerm) {
+                controlTerm = directive.getTerm();
+                told.clear();
+            }
+        }
+        if (directive.hasTable()) {
+            membership.follow(directive.getTable());
+        }
+    }
+
+    private void deliver(int node, Report report) {
+        if (node == context.self()) {
+            onReport(report);
+        } else if (node != 0) {
+            context.outbox.send(node, PeerMessage.newBuilder().setReport(report).build());
+        }
+    }
+
+    /** The control group may have moved off every node that this table names. Any node with a newer one will say. */
+    private void askAnybody(Report report) {
+        List<String> addresses = context.random.nextBoolean()
+                ? membership.seeds()
+                : context.layout.members().stream()
+                        .filter(member -> member.getId() != context.self() && member.getState() != Member.State.REMOVED)
+                        .map(Member::getAddress)
+                        .toList();
+        if (!addresses.isEmpty()) {
+            context.outbox.send(
+                    addresses.get(context.random.nextInt(addresses.size())),
+                    PeerMessage.newBuilder().setReport(report).build());
+        }
+    }
+
+    private Report report() {
+        reports++;
+        Report.Builder report = Report.newBuilder()
+                .setMember(membership.self())
+                .setTableVersion(context.layout.version())
+                .setOldestView(router.oldestView())
+                .setDiskFull(admission.isDiskFull());
+        for (Replica replica : replicas.all()) {
+            report.setBytes(report.getBytes() + replica.bytes());
+            Machine machine = replica.machine();
+            if (replica.service() == null || machine == null) {
+                told.remove(replica.group());
+                continue;
+            }
+            if (replica.service() instanceof OracleService oracle) {
+                report.setCollectable(oracle.collectable());
+            }
+            GroupFact fact = fact(replica, machine);
+            if (isNews(fact) || (reports + fact.getGroup()) % ROTATION == 0) {
+                told.put(fact.getGroup(), fact);
+                report.addGroups(fact);
+            }
+        }
+        return report.build();
+    }
+
+    private static GroupFact fact(Replica replica, Machine machine) {
+        LogPoint applied = replica.raft().appliedPoint();
+        return GroupFact.newBuilder()
+                .setGroup(replica.group())
+                .setLevel(machine.level())
+                .setConfiguration(applied.getConfiguration())
+                .setConfigIndex(applied.getConfigurationIndex())
+                .setBytes(replica.bytes())
+                .setClean(machine instanceof Bucket bucket ? bucket.clean() : 0)
+                .build();
+    }
+
+    private boolean isNews(GroupFact fact) {
+        GroupFact last = told.get(fact.getGroup());
+        Placement placement = context.layout.placement(fact.getGroup());
+        return last == null
+                || last.getClean() != fact.getClean()
+                || Math.abs(last.getBytes() - fact.getBytes()) > last.getBytes() / 50
+                || placement == null
+                || placement.getLevel() != fact.getLevel()
+                || placement.getConfigIndex() != fact.getConfigIndex()
+                || placement.getTargetCount() > 0;
+    }
+
+    private @Nullable ControlService control() {
+        Replica replica = replicas.find(Groups.CONTROL);
+        return replica != null && replica.service() instanceof ControlService control ? control : null;
+    }
+}

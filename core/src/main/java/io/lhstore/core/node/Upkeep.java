@@ -1,0 +1,83 @@
+package io.lhstore.core.node;
+
+import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.io.Log;
+import io.lhstore.core.replica.Replica;
+import io.lhstore.core.replica.Replicas;
+import io.lhstore.core.routing.Admission;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Period;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Range;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The node's background chores: removing old versions, and measuring its buckets, locks and free space. */
+final class Upkeep {
+    private static final int SIZES_EVERY = 5;
+
+    private final Context context;
+    private final Replicas replicas;
+    private final Admission admission;
+    private final Log log;
+    private final Period period;
+    private int rounds;
+    private boolean collecting;
+    private boolean measuring;
+
+    Upkeep(Context context, Replicas replicas, Admission admission, Log log) {
+        this.context = context;
+        this.replicas = replicas;
+        this.admission = admission;
+        this.log = log;
+        period = context.every(Setting.REPORT_MILLIS);
+        admission.observeFreeSpace(log.freeBytes());
+    }
+
+    void tick() {
+        if (!period.isDue()) {
+            return;
+        }
+        long lockBytes = 0;
+        for (Replica replica : replicas.all()) {
+            lockBytes += replica.machine() instanceof Bucket bucket ? bucket.lockBytes() : 0;
+        }
+        admission.observeLocks(lockBytes);
+        if (!collecting && context.safePoint() > 0) {
+            collect();
+        }
+        if (!measuring) {
+            measure(rounds++ % SIZES_EVERY == 0);
+        }
+    }
+
+    /** A restart must not forget a safe point that versions were removed under, so the log goes first. */
+    private void collect() {
+        collecting = true;
+        long safePoint = context.safePoint();
+        context.log.afterSync(() -> context.rows.inBulk(rows -> rows.collect(safePoint), () -> collecting = false));
+    }
+
+    private void measure(boolean buckets) {
+        record Measured(long freeBytes, long[] sizes) {}
+        List<Replica> measured = new ArrayList<>();
+        List<Range> ranges = new ArrayList<>();
+        for (Replica replica : buckets ? replicas.all() : List.<Replica>of()) {
+            Range range = replica.range();
+            if (range != null) {
+                measured.add(replica);
+                ranges.add(range);
+            }
+        }
+        measuring = true;
+        context.rows.inBulk(rows -> new Measured(log.freeBytes(), rows.sizes(ranges)), (Measured result) -> {
+            measuring = false;
+            admission.observeFreeSpace(result.freeBytes);
+            for (int i = 0; i < ranges.size(); i++) {
+                if (ranges.get(i).equals(measured.get(i).range())) {
+                    measured.get(i).estimate(result.sizes[i]);
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,106 @@
+package io.lhstore.core.oracle;
+
+import io.lhstore.core.replica.Service;
+import io.lhstore.core.replica.Tenure;
+import io.lhstore.core.runtime.Call;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Period;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Issues timestamps for one tenure. It starts at the ceiling that it inherits, so it can issue nothing until a ceiling
+ * of its own is applied, and nothing that an earlier tenure could have.
+ */
+public final class OracleService implements Service {
+    private final Oracle oracle;
+    private final Tenure tenure;
+    private final Context context;
+    private final long lead;
+    private final long servingSince;
+    private final Queue<Call> confirmed = new ArrayDeque<>();
+    private long next;
+    private long proposedCeiling;
+    private long tickedAt;
+
+    /** The oldest snapshots reported open in this period, and in the one before. */
+    private long held = Long.MAX_VALUE;
+
+    private long heldBefore = Long.MAX_VALUE;
+    private final Period holdPeriod;
+
+    OracleService(Oracle oracle, Tenure tenure) {
+        this.oracle = oracle;
+        this.tenure = tenure;
+        context = tenure.context();
+        lead = Timestamps.ofMillis(context.settings.get(Setting.CEILING_MILLIS));
+        holdPeriod = new Period(context.clock, Limits.SNAPSHOT_HOLD_MILLIS);
+        servingSince = context.now();
+        tickedAt = servingSince;
+        next = Math.max(1, oracle.ceiling());
+        tick();
+    }
+
+    /** Nothing below this need be kept, or 0 while clients may not yet have told this leader of their snapshots. */
+    public long collectable() {
+        long retention = context.layout.parameters().getRetentionMillis();
+        if (context.now() - servingSince < Math.min(retention, Limits.SNAPSHOT_HOLD_MILLIS)) {
+            return 0;
+        }
+        // The next leader starts at the applied ceiling, which must not be too old already.
+        long newest = Math.min(next, oracle.ceiling());
+        long longestHold = newest - Timestamps.ofMillis(context.settings.get(Setting.SNAPSHOT_LIMIT_MILLIS));
+        long hold = Math.max(Math.min(held, heldBefore), longestHold);
+        return Math.max(0, Math.min(newest - Timestamps.ofMillis(retention), hold));
+    }
+
+    @Override
+    public void serve(Call call) {
+        long open = call.request().getTimestamps().getOldestOpen();
+        if (open > 0) {
+            held = Math.min(held, open);
+        }
+        tenure.confirm(() -> {
+            confirmed.add(call);
+            issue();
+        });
+    }
+
+    @Override
+    public void tick() {
+        // Ahead of the wall clock, time goes on a little slowly: retention still passes, and the two meet again.
+        next += Timestamps.ofMillis(context.now() - tickedAt) / 8 * 7;
+        next = Math.max(next, Timestamps.ofMillis(context.clock.wall()));
+        tickedAt = context.now();
+        if (holdPeriod.isDue()) {
+            heldBefore = held;
+            held = Long.MAX_VALUE;
+        }
+        issue();
+    }
+
+    private void issue() {
+        while (!confirmed.isEmpty()) {
+            Request request = confirmed.element().request();
+            int count = Math.max(1, request.getTimestamps().getCount());
+            next = Math.max(next, request.getAdmin().getAdvanceOracle() + 1);
+            if (next + count > oracle.ceiling()) {
+                break;
+            }
+            context.counters.add(Counter.TIMESTAMPS, count);
+            long first = next;
+            next += count;
+            confirmed.remove().reply(Response.newBuilder().setTimestamp(first));
+        }
+        if (next + lead / 2 > proposedCeiling) {
+            proposedCeiling = next + lead;
+            tenure.propose(Oracle.encode(proposedCeiling), this::issue);
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package io.lhstore.core.oracle;
+
+import io.lhstore.core.runtime.Call;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Combines the timestamp requests of one pass of the loop into one, which is sent after they all arrived. */
+public final class Relay {
+    private final Context context;
+    private List<Call> calls = new ArrayList<>();
+    private int count;
+    private long oldestOpen;
+
+    public Relay(Context context) {
+        this.context = context;
+    }
+
+    public void serve(Call call) {
+        context.count(Counter.TIMESTAMP_REQUESTS);
+        if (count + count(call) > Limits.TIMESTAMP_BATCH) {
+            flush();
+        }
+        calls.add(call);
+        count += count(call);
+        long open = call.request().getTimestamps().getOldestOpen();
+        if (open > 0 && (oldestOpen == 0 || open < oldestOpen)) {
+            oldestOpen = open;
+        }
+    }
+
+    public void flush() {
+        if (calls.isEmpty()) {
+            return;
+        }
+        List<Call> batch = calls;
+        Request combined = Request.newBuilder()
+                .setTimestamps(Request.Timestamps.newBuilder().setCount(count).setOldestOpen(oldestOpen))
+                .build();
+        context.questions.add(new Context.Question(combined, answer -> share(batch, answer.build())));
+        calls = new ArrayList<>();
+        count = 0;
+        oldestOpen = 0;
+    }
+
+    private static void share(List<Call> batch, Response answer) {
+        long next = answer.getTimestamp();
+        for (Call call : batch) {
+            Response.Builder part = answer.toBuilder().clearForwards();
+            call.reply(answer.getCode() == Response.Code.OK ? part.setTimestamp(next) : part);
+            next += count(call);
+        }
+    }
+
+    private static int count(Call call) {
+        return Math.max(1, call.request().getTimestamps().getCount());
+    }
+}

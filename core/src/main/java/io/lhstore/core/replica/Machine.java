@@ -1,0 +1,31 @@
+package io.lhstore.core.replica;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.wire.LogPoint;
+import java.util.List;
+
+/** A group's replicated state: a bucket, the table, or the oracle's ceiling. */
+public interface Machine {
+    /** Builds a machine from what {@link #save} gave. */
+    interface Loader {
+        Machine load(int group, ByteString state);
+    }
+
+    void apply(ByteString command, Replica replica);
+
+    /** All of the state but the rows. */
+    ByteString save();
+
+    /** Starts to serve, with every earlier entry applied and its rows readable. */
+    Service serve(Tenure tenure);
+
+    /** Of a bucket. */
+    default int level() {
+        return 0;
+    }
+
+    /** Of a bucket: where its split entries are in the log. */
+    default List<LogPoint> splits() {
+        return List.of();
+    }
+}

@@ -1,0 +1,159 @@
+package io.lhstore.core.replica;
+
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.wire.Configuration;
+import io.lhstore.protocol.wire.Placement;
+import io.lhstore.raft.Leader;
+import io.lhstore.raft.Raft;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Brings a replica one step closer to what the table says. Moves, repair, drains and splits are all this, and it keeps
+ * no plan: any later leader goes on from the group's configuration.
+ */
+final class Mover {
+    private final Context context;
+    private final Replicas replicas;
+    private final Int2LongMap nextHandOver = new Int2LongOpenHashMap();
+
+    Mover(Context context, Replicas replicas) {
+        this.context = context;
+        this.replicas = replicas;
+    }
+
+    void follow(Replica replica) {
+        Placement placement = context.layout.placement(replica.group());
+        if (placement == null || replica.machine() == null) {
+            return;
+        }
+        Raft raft = replica.raft();
+        Leader leader = raft.leading();
+        if (isRemoved(raft, placement)) {
+            context.count(Counter.REPLICAS_DISCARDED);
+            replica.discard();
+        } else if (leader != null
+                && replica.service() != null
+                && leader.mayReconfigure()
+                && placement.getVersion() >= raft.configuration().getEpoch()) {
+            step(replica, leader, placement);
+        }
+    }
+
+    /** A replica that has been added again since has a newer configuration than the table's. */
+    private boolean isRemoved(Raft raft, Placement placement) {
+        return placement.getConfigIndex() >= raft.configurationIndex() && !names(placement);
+    }
+
+    private boolean names(Placement placement) {
+        return placement.getReplicasList().contains(context.self())
+                || placement.getTargetList().contains(context.self());
+    }
+
+    private void step(Replica replica, Leader leader, Placement placement) {
+        List<Integer> wanted = placement.getTargetCount() > 0 ? placement.getTargetList() : placement.getReplicasList();
+        List<Integer> voters = replica.raft().configuration().getVotersList();
+        List<Integer> learners = replica.raft().configuration().getLearnersList();
+        List<Integer> missing = without(wanted, voters);
+        if (!missing.equals(learners)) {
+            reconfigure(replica, leader, placement, voters, missing);
+        } else if (!missing.isEmpty()) {
+            missing.stream().filter(leader::isHealthy).findFirst().ifPresent(caughtUp -> {
+                List<Integer> promoted = new ArrayList<>(voters);
+                promoted.add(caughtUp);
+                reconfigure(replica, leader, placement, promoted, without(missing, promoted));
+            });
+        } else if (voters.size() > wanted.size()) {
+            shrink(replica, leader, placement, wanted);
+        } else if (isSplitOrdered(replica, placement)) {
+            split(replica);
+        } else if (wanted.getFirst() != context.self() && leader.isHealthy(wanted.getFirst())) {
+            handOver(replica, leader, placement, wanted.getFirst());
+        }
+    }
+
+    private void shrink(Replica replica, Leader leader, Placement placement, List<Integer> wanted) {
+        List<Integer> healthy = wanted.stream().filter(leader::isHealthy).toList();
+        if (healthy.size() <= wanted.size() / 2 || hasUnbornChild(replica)) {
+            return;
+        }
+        List<Integer> voters = replica.raft().configuration().getVotersList();
+        List<Integer> others = without(without(voters, wanted), List.of(context.self()));
+        if (others.isEmpty()) {
+            handOver(replica, leader, placement, healthy.getFirst());
+        } else {
+            reconfigure(replica, leader, placement, without(voters, others.subList(0, 1)), List.of());
+        }
+    }
+
+    /**
+     * Until a child has committed an entry of its own, some of its rows may be safe only because the parent's
+     * replicas have them. None of those may leave before then.
+     */
+    private boolean hasUnbornChild(Replica replica) {
+        Machine machine = replica.machine();
+        for (int level = machine == null ? 0 : machine.level(); level > 0 && replica.group() < 1 << (level - 1); ) {
+            int group = Lh.child(replica.group(), --level);
+            Replica child = replicas.find(group);
+            Placement placement = context.layout.placement(group);
+            if (child != null
+                    && child.raft().appliedPoint().getTerm() == 0
+                    && (placement == null || names(placement))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isSplitOrdered(Replica replica, Placement placement) {
+        Machine machine = replica.machine();
+        return placement.getSplit()
+                && Groups.isBucket(replica.group())
+                && machine != null
+                && machine.level() == placement.getLevel();
+    }
+
+    private static void split(Replica replica) {
+        Service service = replica.service();
+        if (service != null) {
+            service.split();
+            replica.pause();
+        }
+    }
+
+    private void handOver(Replica replica, Leader leader, Placement placement, int successor) {
+        Configuration configuration = replica.raft().configuration();
+        if (configuration.getEpoch() < placement.getVersion()) {
+            // Else a successor with an older table would hand the group straight back.
+            reconfigure(replica, leader, placement, configuration.getVotersList(), List.of());
+        } else if (context.now() >= nextHandOver.get(replica.group())) {
+            nextHandOver.put(replica.group(), context.now() + 3 * context.settings.get(Setting.ELECTION_MILLIS));
+            context.count(Counter.LEADER_TRANSFERS);
+            replica.pause();
+            leader.handOver(successor);
+        }
+    }
+
+    private void reconfigure(
+            Replica replica, Leader leader, Placement placement, List<Integer> voters, List<Integer> learners) {
+        context.count(Counter.CONFIGURATION_CHANGES);
+        leader.reconfigure(Configuration.newBuilder()
+                .addAllVoters(voters)
+                .addAllLearners(learners)
+                .setEpoch(placement.getVersion())
+                .build());
+        replica.wake();
+    }
+
+    private static List<Integer> without(List<Integer> nodes, List<Integer> excluded) {
+        List<Integer> rest = new ArrayList<>(nodes);
+        rest.removeAll(excluded);
+        return rest;
+    }
+}

@@ -1,0 +1,305 @@
+package io.lhstore.core.replica;
+
+import io.lhstore.core.io.RowChange;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.Checkpoint;
+import io.lhstore.protocol.wire.LogEntry;
+import io.lhstore.protocol.wire.LogPoint;
+import io.lhstore.protocol.wire.LogRecord;
+import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.protocol.wire.RaftState;
+import io.lhstore.protocol.wire.Snapshot;
+import io.lhstore.raft.Leader;
+import io.lhstore.raft.Raft;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group's presence on this node. It always has its Raft state. It has a machine unless it is blank, installing a
+ * snapshot, or a tombstone, and a service while it leads and is up to date.
+ */
+public final class Replica {
+    private static final int NO_CLAIM = -1;
+
+    private final int group;
+    private final Replicas replicas;
+    private final Context context;
+    private final Raft raft;
+    private @Nullable Machine machine;
+
+    /** The level of the range in which this replica, and no other, may have rows. */
+    private int claim = NO_CLAIM;
+
+    private long bytes;
+    private boolean awake;
+
+    private @Nullable Leader leader;
+    private @Nullable Tenure tenure;
+    private @Nullable Service service;
+
+    /** A new tenure begins only once all that the last one proposed is applied. */
+    private long resumeAt;
+
+    private int knownLeader;
+    private int epoch;
+
+    Replica(int group, RaftState state, Replicas replicas, Context context) {
+        this.group = group;
+        this.replicas = replicas;
+        this.context = context;
+        ReplicaHost host = new ReplicaHost(this, context, replicas.sender);
+        raft = new Raft(group, context.self(), state, true, host, replicas.tuning, context.random);
+    }
+
+    public int group() {
+        return group;
+    }
+
+    public Raft raft() {
+        return raft;
+    }
+
+    public @Nullable Machine machine() {
+        return machine;
+    }
+
+    public @Nullable Service service() {
+        return service;
+    }
+
+    /** The range that it holds or is installing, if it is a bucket's. */
+    public @Nullable Range range() {
+        return claim == NO_CLAIM || !Groups.isBucket(group) ? null : Range.of(group, claim);
+    }
+
+    /** As last estimated. */
+    public long bytes() {
+        return bytes;
+    }
+
+    public void estimate(long estimatedBytes) {
+        bytes = estimatedBytes;
+    }
+
+    /** Changes whenever the calls that wait here should be routed again. */
+    public int epoch() {
+        return epoch;
+    }
+
+    /** The entry being applied has split the bucket: the child starts here, on the rows that it already has. */
+    public void fork(int childGroup, Machine childMachine) {
+        LogPoint split = raft.appliedPoint();
+        // Replay must reach this entry before any record of the child.
+        log(LogRecord.newBuilder());
+        context.count(Counter.SPLITS);
+        claim(childMachine.level());
+        bytes /= 2;
+        boolean known = replicas.find(childGroup) != null;
+        Replica child = replicas.obtain(childGroup);
+        if (child.raft.lastIndex() > 0) {
+            context.count(Counter.SPLITS_OVER_TOMBSTONE);
+            context.rows.change(new RowChange.Clear(Range.of(childGroup, childMachine.level())));
+            return;
+        }
+        if (known) {
+            context.count(Counter.SPLITS_INTO_BLANK_CHILD);
+        }
+        child.adopt(
+                split.toBuilder()
+                        .setTerm(0)
+                        .setConfigurationIndex(split.getIndex())
+                        .build(),
+                childMachine);
+        child.bytes = bytes;
+        if (raft.isProven()) {
+            // This boot's marker came before the split, so the child can't have existed in an earlier boot.
+            child.raft.trust();
+        }
+        if (leader != null) {
+            leader.heartbeat();
+            if (child.raft.leaderId() == 0) {
+                child.raft.takeOver();
+            }
+        }
+        replicas.reshaped(this);
+    }
+
+    /** Drops the machine and the rows, and claims the range of this level for a snapshot. */
+    void beginInstall(int level) {
+        log(LogRecord.newBuilder().setInstall(LogRecord.Install.newBuilder().setLevel(level)));
+        empty();
+        claim(level);
+    }
+
+    /** The rows are in place. */
+    public void install(Snapshot snapshot) {
+        log(LogRecord.newBuilder().setInstalled(snapshot));
+        adopt(snapshot.getPoint(), replicas.loader.load(group, snapshot.getState()));
+    }
+
+    /** Leaves a tombstone, which still votes by the log that it had. */
+    void discard() {
+        log(LogRecord.newBuilder().setDiscard(true));
+        empty();
+    }
+
+    boolean isInstalling() {
+        return machine == null && claim != NO_CLAIM;
+    }
+
+    void restore(Checkpoint.Replica saved) {
+        if (saved.hasState()) {
+            adopt(saved.getRaft().getBase(), replicas.loader.load(group, saved.getState()));
+        } else if (saved.hasInstalling()) {
+            claim(saved.getInstalling());
+        }
+    }
+
+    Checkpoint.Replica save() {
+        Checkpoint.Replica.Builder saved =
+                Checkpoint.Replica.newBuilder().setGroup(group).setRaft(raft.state());
+        if (machine != null) {
+            saved.setState(machine.save());
+        } else if (isInstalling()) {
+            saved.setInstalling(claim);
+        }
+        return saved.build();
+    }
+
+    void log(LogRecord.Builder record) {
+        context.log.append(record.setGroup(group).setApplied(raft.applied()).build());
+    }
+
+    void receive(int from, RaftMessage message) {
+        raft.receive(from, message);
+        advance();
+    }
+
+    void tick(boolean heartbeat) {
+        if (leader != null && service != null) {
+            leader.nudgeRound();
+            service.tick();
+            service.flush(true);
+        }
+        if (heartbeat) {
+            raft.tick();
+            advance();
+        }
+    }
+
+    void wake() {
+        if (!awake) {
+            awake = true;
+            replicas.flushSoon(this);
+        }
+    }
+
+    void flush() {
+        if (service != null) {
+            service.flush(false);
+        }
+        raft.flush();
+        awake = false;
+        if (tenure != null) {
+            tenure.advance();
+        }
+    }
+
+    /** Acts on whatever Raft has just learned. */
+    void advance() {
+        if (raft.leading() != leader) {
+            endTenure();
+            resumeAt = 0;
+            leader = raft.leading();
+            if (leader != null) {
+                context.count(Counter.ELECTIONS_WON);
+            }
+        }
+        for (LogEntry entry = raft.nextCommitted(); entry != null; entry = raft.nextCommitted()) {
+            if (entry.hasCommand() && machine != null) {
+                machine.apply(entry.getCommand(), this);
+            } else if (leader != null) {
+                replicas.reshaped(this);
+            }
+        }
+        if (raft.leaderId() != knownLeader) {
+            knownLeader = raft.leaderId();
+            reroute();
+        }
+        if (leader != null) {
+            wake();
+            if (tenure != null) {
+                tenure.advance();
+            } else if (leader.isCurrent() && !leader.isHandingOver() && raft.applied() >= resumeAt) {
+                beginTenure(leader);
+            }
+        }
+    }
+
+    /** Stops serving until all that was proposed is applied. Calls wait meanwhile. */
+    void pause() {
+        if (service != null) {
+            service.flush(true);
+        }
+        endTenure();
+        resumeAt = raft.lastIndex();
+        wake();
+    }
+
+    private void beginTenure(Leader current) {
+        Tenure beginning = new Tenure(this, current, context);
+        tenure = beginning;
+        // Followers keep no copy of recent writes, so the rows must show them all first.
+        beginning.afterWritten(() -> {
+            if (machine != null) {
+                service = machine.serve(beginning);
+                reroute();
+                replicas.reshaped(this);
+            }
+        });
+        context.rows.hurry();
+    }
+
+    private void endTenure() {
+        if (tenure != null) {
+            tenure.end();
+            tenure = null;
+            service = null;
+            reroute();
+        }
+    }
+
+    private void adopt(LogPoint point, Machine adopted) {
+        machine = adopted;
+        claim(adopted.level());
+        raft.restore(point);
+        reroute();
+    }
+
+    private void empty() {
+        Range range = range();
+        if (range != null) {
+            context.rows.change(new RowChange.Clear(range));
+        }
+        claim(NO_CLAIM);
+        machine = null;
+        bytes = 0;
+        raft.hollow();
+        advance();
+        reroute();
+    }
+
+    private void claim(int level) {
+        Range before = range();
+        claim = level;
+        replicas.claimChanged(this, before);
+        reroute();
+    }
+
+    private void reroute() {
+        epoch++;
+        replicas.routesChanged();
+    }
+}

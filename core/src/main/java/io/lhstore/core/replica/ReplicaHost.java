@@ -1,0 +1,51 @@
+package io.lhstore.core.replica;
+
+import io.lhstore.core.runtime.Context;
+import io.lhstore.protocol.wire.LogEntry;
+import io.lhstore.protocol.wire.LogRecord;
+import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.raft.Host;
+import java.util.List;
+
+/** Lends one replica's Raft the node's clock, frames and log. */
+record ReplicaHost(Replica replica, Context context, SnapshotSender snapshots) implements Host {
+    @Override
+    public long now() {
+        return context.now();
+    }
+
+    @Override
+    public void send(int node, RaftMessage message) {
+        context.outbox.send(node, message);
+    }
+
+    @Override
+    public void logVote(long term, int vote) {
+        replica.log(LogRecord.newBuilder()
+                .setVote(LogRecord.Vote.newBuilder().setTerm(term).setNode(vote)));
+    }
+
+    @Override
+    public void logEntries(long first, List<LogEntry> entries) {
+        replica.log(LogRecord.newBuilder()
+                .setAppend(LogRecord.Append.newBuilder().setFirst(first).addAllEntries(entries)));
+    }
+
+    @Override
+    public void afterSync(Runnable action) {
+        context.log.afterSync(() -> {
+            action.run();
+            replica.advance();
+        });
+    }
+
+    @Override
+    public void snapshotNeeded(int node) {
+        snapshots.start(replica, node);
+    }
+
+    @Override
+    public boolean fitToLead() {
+        return !context.log.isStalled();
+    }
+}

@@ -1,0 +1,234 @@
+package io.lhstore.core.replica;
+
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Period;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.Checkpoint;
+import io.lhstore.protocol.wire.LogRecord;
+import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.protocol.wire.RaftState;
+import io.lhstore.protocol.wire.SnapshotAck;
+import io.lhstore.protocol.wire.SnapshotPart;
+import io.lhstore.raft.Tuning;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** All replicas on this node. No two of them ever claim overlapping ranges. */
+public final class Replicas {
+    final Machine.Loader loader;
+    final Tuning tuning;
+    final SnapshotSender sender;
+
+    private final Context context;
+    private final SnapshotReceiver receiver;
+    private final Mover mover;
+    private final Period heartbeat;
+    private final long backlogLimit;
+
+    private final List<Replica> all = new ArrayList<>();
+    private final Int2ObjectMap<Replica> byGroup = new Int2ObjectOpenHashMap<>();
+    private final NavigableMap<Long, Replica> byFirstPosition = new TreeMap<>(Long::compareUnsigned);
+    private final Queue<Replica> awake = new ArrayDeque<>();
+    private final Queue<Replica> reshaped = new ArrayDeque<>();
+    private long routeChanges;
+
+    public Replicas(Context context, Machine.Loader loader) {
+        this.context = context;
+        this.loader = loader;
+        tuning = new Tuning(
+                context.settings.get(Setting.HEARTBEAT_MILLIS),
+                context.settings.get(Setting.ELECTION_MILLIS),
+                context.settings.getInt(Setting.BATCH_BYTES));
+        sender = new SnapshotSender(context);
+        receiver = new SnapshotReceiver(context, this);
+        mover = new Mover(context, this);
+        heartbeat = context.every(Setting.HEARTBEAT_MILLIS);
+        backlogLimit = 2 * context.settings.get(Setting.BACKLOG_BYTES);
+    }
+
+    /** Tombstones included, oldest first. */
+    public List<Replica> all() {
+        return Collections.unmodifiableList(all);
+    }
+
+    public @Nullable Replica find(int group) {
+        return byGroup.get(group);
+    }
+
+    /** A group that this node has never seen gets a blank replica, which votes as an empty disk does. */
+    public Replica obtain(int group) {
+        Replica replica = find(group);
+        return replica != null ? replica : create(group, RaftState.getDefaultInstance());
+    }
+
+    /** The replica that has the rows at this position. */
+    public @Nullable Replica holding(long position) {
+        Replica replica = claiming(new Range(position, position), null);
+        return replica != null && replica.machine() != null ? replica : null;
+    }
+
+    /** Grows whenever some replica's {@link Replica#epoch} does. */
+    public long routeChanges() {
+        return routeChanges;
+    }
+
+    public void trust(Replica replica) {
+        replica.raft().trust();
+        replica.advance();
+    }
+
+    public void receive(int from, RaftMessage message) {
+        // A disk that can't keep up slows its groups down: the leader sends these entries again.
+        boolean congested = message.getEntriesCount() > 0 && context.backlogBytes() > backlogLimit;
+        if (!congested && message.getGroup() >= Groups.ORACLE) {
+            obtain(message.getGroup()).receive(from, message);
+        }
+    }
+
+    public void receive(int from, SnapshotPart part, boolean diskFull) {
+        receiver.receive(from, part, diskFull);
+    }
+
+    public void receive(SnapshotAck ack) {
+        sender.acknowledged(ack);
+    }
+
+    /** All groups beat in the same tick, so their heartbeats share one frame for each peer. */
+    public void tick() {
+        boolean beat = heartbeat.isDue();
+        for (int i = 0; i < all.size(); i++) {
+            Replica replica = all.get(i);
+            replica.tick(beat);
+            if (beat) {
+                mover.follow(replica);
+            }
+        }
+        sender.tick();
+        if (beat) {
+            receiver.tick();
+            limitTails();
+        }
+    }
+
+    public boolean hasWork() {
+        return !awake.isEmpty() || !reshaped.isEmpty();
+    }
+
+    public void flush() {
+        for (Replica replica = reshaped.poll(); replica != null; replica = reshaped.poll()) {
+            mover.follow(replica);
+        }
+        for (Replica replica = awake.poll(); replica != null; replica = awake.poll()) {
+            replica.flush();
+        }
+    }
+
+    public List<Checkpoint.Replica> save() {
+        return all.stream().map(Replica::save).toList();
+    }
+
+    public void restore(Checkpoint.Replica saved) {
+        create(saved.getGroup(), saved.getRaft()).restore(saved);
+    }
+
+    /** Does again what wrote this record. */
+    public void replay(LogRecord record) {
+        Replica replica = obtain(record.getGroup());
+        replica.raft().commitThrough(record.getApplied());
+        replica.advance();
+        switch (record.getChangeCase()) {
+            case APPEND ->
+                replica.raft()
+                        .replayEntries(
+                                record.getAppend().getFirst(),
+                                record.getAppend().getEntriesList());
+            case VOTE ->
+                replica.raft()
+                        .replayVote(record.getVote().getTerm(), record.getVote().getNode());
+            case INSTALL -> replica.beginInstall(record.getInstall().getLevel());
+            case ROWS -> RowChunks.changes(record.getRows()).forEach(context.rows::change);
+            case INSTALLED -> replica.install(record.getInstalled());
+            case DISCARD -> replica.discard();
+            case CHANGE_NOT_SET -> {}
+            case TABLE, SAFE_POINT -> throw new IllegalArgumentException("not about a replica");
+        }
+    }
+
+    /** Gives up the longest tails until the rest fit. The replicas that needed them will get snapshots. */
+    public void limitTails() {
+        long excess = -context.settings.get(Setting.TAIL_BYTES);
+        for (Replica replica : all) {
+            excess += replica.raft().tailBytes();
+        }
+        if (excess <= 0) {
+            return;
+        }
+        List<Replica> longestFirst = new ArrayList<>(all);
+        longestFirst.sort(Comparator.comparingLong(replica -> -replica.raft().tailBytes()));
+        for (int i = 0; excess > 0; i++) {
+            excess -= longestFirst.get(i).raft().tailBytes();
+            longestFirst.get(i).raft().dropTail();
+        }
+    }
+
+    /** A replica other than {@code except} whose claim overlaps the range. */
+    @Nullable
+    Replica claiming(Range range, @Nullable Replica except) {
+        Map.Entry<Long, Replica> nearest = byFirstPosition.floorEntry(range.last());
+        if (nearest != null && nearest.getValue() == except) {
+            nearest = byFirstPosition.lowerEntry(nearest.getKey());
+        }
+        if (nearest == null) {
+            return null;
+        }
+        Range claimed = nearest.getValue().range();
+        return claimed != null && claimed.overlaps(range) ? nearest.getValue() : null;
+    }
+
+    void claimChanged(Replica replica, @Nullable Range before) {
+        if (before != null) {
+            byFirstPosition.remove(before.first());
+        }
+        Range range = replica.range();
+        if (range != null) {
+            if (claiming(range, null) != null) {
+                throw new IllegalStateException(Groups.name(replica.group()) + " overlaps another replica");
+            }
+            byFirstPosition.put(range.first(), replica);
+        }
+    }
+
+    void flushSoon(Replica replica) {
+        awake.add(replica);
+    }
+
+    /** Its level, configuration or leadership changed, so the next step of a move may be possible. */
+    void reshaped(Replica replica) {
+        if (!context.log.isReplaying()) {
+            reshaped.add(replica);
+        }
+    }
+
+    void routesChanged() {
+        routeChanges++;
+    }
+
+    private Replica create(int group, RaftState state) {
+        Replica replica = new Replica(group, state, this, context);
+        all.add(replica);
+        byGroup.put(group, replica);
+        return replica;
+    }
+}

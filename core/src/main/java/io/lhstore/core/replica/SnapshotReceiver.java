@@ -1,0 +1,127 @@
+package io.lhstore.core.replica;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Messages;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.LogPoint;
+import io.lhstore.protocol.wire.LogRecord;
+import io.lhstore.protocol.wire.PeerMessage;
+import io.lhstore.protocol.wire.RowChunk;
+import io.lhstore.protocol.wire.Snapshot;
+import io.lhstore.protocol.wire.SnapshotAck;
+import io.lhstore.protocol.wire.SnapshotPart;
+import io.lhstore.raft.Raft;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Installs snapshots. Every step goes through the log, so a crash at any point replays to the same place. */
+final class SnapshotReceiver {
+    private static final class Install {
+        final SnapshotPart offer;
+        ByteString state = ByteString.EMPTY;
+        int received;
+        long heardAt;
+
+        Install(SnapshotPart offer) {
+            this.offer = offer;
+        }
+    }
+
+    private final Context context;
+    private final Replicas replicas;
+    private final Map<Integer, Install> installs = new TreeMap<>();
+
+    SnapshotReceiver(Context context, Replicas replicas) {
+        this.context = context;
+        this.replicas = replicas;
+    }
+
+    void receive(int from, SnapshotPart part, boolean diskFull) {
+        if (part.getChecksum() != RowChunks.checksum(part)) {
+            return;
+        }
+        Replica replica = replicas.obtain(part.getGroup());
+        Install install = installs.get(part.getGroup());
+        boolean accepted = true;
+        if (install != null && install.offer.getTransfer() == part.getTransfer()) {
+            install.heardAt = context.now();
+            if (part.getNumber() == install.received + 1) {
+                store(replica, install, part);
+            }
+        } else {
+            accepted = part.getNumber() == 0 && begin(from, replica, part, diskFull);
+        }
+        if (!accepted) {
+            context.count(Counter.SNAPSHOTS_REFUSED);
+        }
+        PeerMessage ack = PeerMessage.newBuilder()
+                .setSnapshotAck(SnapshotAck.newBuilder()
+                        .setTransfer(part.getTransfer())
+                        .setNumber(part.getNumber())
+                        .setRefused(!accepted))
+                .build();
+        // Waiting for the rows, and not only the log, keeps a transfer from outrunning a slow disk.
+        context.rows.afterWritten(() -> context.outbox.send(from, ack));
+        context.rows.hurry();
+    }
+
+    /** Gives up installs whose sender fell silent, or that a restart cut short. */
+    void tick() {
+        long silence = 6 * context.settings.get(Setting.ELECTION_MILLIS);
+        installs.values().removeIf(install -> context.now() - install.heardAt > silence);
+        for (Replica replica : replicas.all()) {
+            if (replica.isInstalling() && !installs.containsKey(replica.group())) {
+                replica.discard();
+            }
+        }
+    }
+
+    private boolean begin(int from, Replica replica, SnapshotPart offer, boolean diskFull) {
+        Raft raft = replica.raft();
+        if (!raft.hearLeader(from, offer.getTerm())) {
+            return false;
+        }
+        LogPoint point = offer.getPoint();
+        offer.getSplitsList().forEach(split -> raft.learnCommitted(split.getIndex(), split.getTerm()));
+        boolean inLog = raft.learnCommitted(point.getIndex(), point.getTerm());
+        replica.advance();
+        boolean useless = replica.machine() != null ? inLog : point.getIndex() < raft.applied();
+        boolean bucket = Groups.isBucket(replica.group());
+        boolean busy = !installs.containsKey(replica.group())
+                && installs.size() >= 2 * context.settings.get(Setting.SNAPSHOTS_AT_ONCE);
+        if (useless
+                || (bucket && (busy || diskFull))
+                || (bucket && replicas.claiming(Range.of(replica.group(), offer.getLevel()), replica) != null)) {
+            return false;
+        }
+        replica.beginInstall(offer.getLevel());
+        Install install = new Install(offer);
+        install.heardAt = context.now();
+        installs.put(replica.group(), install);
+        return true;
+    }
+
+    private void store(Replica replica, Install install, SnapshotPart part) {
+        install.received++;
+        install.state = install.state.concat(part.getState());
+        context.raiseSafePoint(part.getSafePoint());
+        if (!part.getRows().isEmpty()) {
+            RowChunk chunk = Messages.parse(RowChunk.parser(), part.getRows());
+            replica.log(LogRecord.newBuilder().setRows(chunk));
+            RowChunks.changes(chunk).forEach(context.rows::change);
+        }
+        if (part.getLast()) {
+            installs.remove(replica.group());
+            context.count(Counter.SNAPSHOTS_INSTALLED);
+            replica.install(Snapshot.newBuilder()
+                    .setPoint(install.offer.getPoint())
+                    .setState(install.state)
+                    .build());
+            replica.advance();
+        }
+    }
+}

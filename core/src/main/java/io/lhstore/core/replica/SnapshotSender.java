@@ -1,0 +1,210 @@
+package io.lhstore.core.replica;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.Rows;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.PeerMessage;
+import io.lhstore.protocol.wire.SnapshotAck;
+import io.lhstore.protocol.wire.SnapshotPart;
+import io.lhstore.raft.Leader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Streams snapshots to replicas that the log can't help, a few at a time and under one rate limit for the node. */
+final class SnapshotSender {
+    /** A part is sent this many times, an election period apart. */
+    private static final int ATTEMPTS = 5;
+
+    private record Destination(int group, int node) {}
+
+    private final Context context;
+    private final int partBytes;
+    private final long bytesPerSecond;
+    private final long resendMillis;
+    private final List<Transfer> transfers = new ArrayList<>();
+
+    /** Offers that were refused make way for others. */
+    private final Map<Destination, Long> restingUntil = new HashMap<>();
+
+    private long allowance;
+    private long allowanceAt;
+
+    SnapshotSender(Context context) {
+        this.context = context;
+        partBytes = context.settings.getInt(Setting.BATCH_BYTES);
+        bytesPerSecond = context.settings.get(Setting.SNAPSHOT_BYTES_PER_SECOND);
+        resendMillis = context.settings.get(Setting.ELECTION_MILLIS);
+    }
+
+    void start(Replica replica, int node) {
+        Destination destination = new Destination(replica.group(), node);
+        Leader leader = replica.raft().leading();
+        Machine machine = replica.machine();
+        if (leader != null
+                && machine != null
+                && transfers.size() < context.settings.get(Setting.SNAPSHOTS_AT_ONCE)
+                && !restingUntil.containsKey(destination)
+                && transfers.stream().noneMatch(transfer -> transfer.destination.equals(destination))) {
+            leader.snapshotStarted(node);
+            Transfer transfer = new Transfer(replica, leader, destination, machine.save());
+            transfers.add(transfer);
+            transfer.offer(machine);
+        }
+    }
+
+    void acknowledged(SnapshotAck ack) {
+        for (Transfer transfer : List.copyOf(transfers)) {
+            if (transfer.id == ack.getTransfer()) {
+                transfer.acknowledged(ack);
+            }
+        }
+    }
+
+    void tick() {
+        allowance = Math.min(partBytes, allowance + bytesPerSecond * (context.now() - allowanceAt) / 1000);
+        allowanceAt = context.now();
+        if (!restingUntil.isEmpty()) {
+            restingUntil.values().removeIf(until -> until <= context.now());
+        }
+        if (!transfers.isEmpty()) {
+            // Each gets the allowance first in turn.
+            transfers.add(transfers.removeFirst());
+            List.copyOf(transfers).forEach(Transfer::tick);
+        }
+    }
+
+    private final class Transfer {
+        final long id = context.random.nextLong();
+        final Destination destination;
+        private final Replica replica;
+        private final Leader leader;
+        private ByteString unsentState;
+        private Rows.@Nullable Export export;
+
+        /** A worker has the export, so it can't be closed yet. */
+        private boolean reading;
+
+        private boolean ended;
+        private int parts;
+        private @Nullable SnapshotPart unacknowledged;
+        private long sentAt;
+        private int attempts;
+
+        Transfer(Replica replica, Leader leader, Destination destination, ByteString state) {
+            this.replica = replica;
+            this.leader = leader;
+            this.destination = destination;
+            unsentState = state;
+        }
+
+        void offer(Machine machine) {
+            Range range = replica.range();
+            if (range != null) {
+                reading = true;
+                context.rows.export(range, opened -> {
+                    export = opened;
+                    doneReading();
+                    proceed();
+                });
+            }
+            send(SnapshotPart.newBuilder()
+                    .setTerm(replica.raft().term())
+                    .setPoint(replica.raft().appliedPoint())
+                    .setLevel(machine.level())
+                    .addAllSplits(machine.splits()));
+        }
+
+        void acknowledged(SnapshotAck ack) {
+            if (unacknowledged == null || ack.getNumber() != unacknowledged.getNumber()) {
+                return;
+            }
+            if (ack.getRefused()) {
+                restingUntil.put(destination, context.now() + resendMillis / 2);
+                end();
+            } else if (unacknowledged.getLast()) {
+                context.count(Counter.SNAPSHOTS_SENT);
+                end();
+            } else {
+                unacknowledged = null;
+                proceed();
+            }
+        }
+
+        void tick() {
+            boolean overdue = unacknowledged != null && context.now() - sentAt > resendMillis;
+            if (replica.raft().leading() != leader || (overdue && attempts == ATTEMPTS)) {
+                end();
+            } else if (unacknowledged != null && overdue) {
+                transmit(unacknowledged);
+            } else {
+                proceed();
+            }
+        }
+
+        private void proceed() {
+            if (ended || reading || unacknowledged != null || allowance < 0) {
+                return;
+            }
+            Rows.Export rows = export;
+            if (!unsentState.isEmpty() || rows == null) {
+                ByteString piece = unsentState.substring(0, Math.min(partBytes, unsentState.size()));
+                unsentState = unsentState.substring(piece.size());
+                send(SnapshotPart.newBuilder().setState(piece).setLast(rows == null && unsentState.isEmpty()));
+                return;
+            }
+            reading = true;
+            context.rows.inBulk(_ -> RowChunks.encode(rows.next(partBytes)), (ByteString chunk) -> {
+                doneReading();
+                if (!ended) {
+                    send(SnapshotPart.newBuilder().setRows(chunk).setLast(chunk.isEmpty()));
+                }
+            });
+        }
+
+        private void send(SnapshotPart.Builder part) {
+            unacknowledged = part.setGroup(destination.group)
+                    .setTransfer(id)
+                    .setNumber(parts++)
+                    .setSafePoint(context.safePoint())
+                    .setChecksum(RowChunks.checksum(part))
+                    .build();
+            attempts = 0;
+            transmit(unacknowledged);
+        }
+
+        private void transmit(SnapshotPart part) {
+            attempts++;
+            sentAt = context.now();
+            allowance -= part.getSerializedSize();
+            context.counters.add(Counter.SNAPSHOT_BYTES, part.getSerializedSize());
+            context.outbox.send(
+                    destination.node,
+                    PeerMessage.newBuilder().setSnapshotPart(part).build());
+        }
+
+        private void doneReading() {
+            reading = false;
+            closeIfEnded();
+        }
+
+        private void end() {
+            ended = true;
+            transfers.remove(this);
+            closeIfEnded();
+        }
+
+        private void closeIfEnded() {
+            Rows.Export open = export;
+            if (ended && !reading && open != null) {
+                export = null;
+                context.rows.inBulk(_ -> open.close(), () -> {});
+            }
+        }
+    }
+}

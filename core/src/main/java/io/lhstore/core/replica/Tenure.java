@@ -1,0 +1,96 @@
+package io.lhstore.core.replica;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.Rows;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.raft.Leader;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/**
+ * An unbroken stretch of leading, over one key range. A new term, a hand-over or a split ends it, and then none of its
+ * callbacks runs. So whatever does run needs no recheck of the term or of ownership.
+ */
+public final class Tenure {
+    private record Waiter(long number, Runnable action) {}
+
+    private final Replica replica;
+    private final Leader leader;
+    private final Context context;
+    private final Queue<Waiter> unconfirmed = new ArrayDeque<>();
+    private final Queue<Waiter> unapplied = new ArrayDeque<>();
+    private boolean over;
+
+    Tenure(Replica replica, Leader leader, Context context) {
+        this.replica = replica;
+        this.leader = leader;
+        this.context = context;
+    }
+
+    public Context context() {
+        return context;
+    }
+
+    public long applied() {
+        return replica.raft().applied();
+    }
+
+    public List<Integer> voters() {
+        return replica.raft().configuration().getVotersList();
+    }
+
+    /** Runs the action once a quorum has confirmed this leader, in a round that begins after this call. */
+    public void confirm(Runnable action) {
+        unconfirmed.add(new Waiter(leader.nextRound(), action));
+        wake();
+    }
+
+    public void propose(ByteString command, Runnable applied) {
+        unapplied.add(new Waiter(leader.propose(command), applied));
+        wake();
+    }
+
+    /** Has the service flushed in this pass of the loop. */
+    public void wake() {
+        replica.wake();
+    }
+
+    public <T> void read(Function<Rows, T> read, Consumer<T> done) {
+        context.rows.read(read, whileLasting(done));
+    }
+
+    public void afterWritten(Runnable action) {
+        context.rows.afterWritten(() -> {
+            if (!over) {
+                action.run();
+            }
+        });
+    }
+
+    public <T> Consumer<T> whileLasting(Consumer<T> action) {
+        return result -> {
+            if (!over) {
+                action.accept(result);
+            }
+        };
+    }
+
+    void advance() {
+        runThrough(unapplied, this::applied);
+        runThrough(unconfirmed, leader::confirmedRound);
+    }
+
+    void end() {
+        over = true;
+    }
+
+    private void runThrough(Queue<Waiter> waiters, LongSupplier reached) {
+        while (!over && !waiters.isEmpty() && waiters.element().number <= reached.getAsLong()) {
+            waiters.remove().action.run();
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package io.lhstore.core.routing;
+
+import io.lhstore.core.runtime.Call;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response.Code;
+
+/** Sheds the work that starts transactions, so that the work that ends them gets through. */
+public final class Admission {
+    private final Context context;
+    private final long requestLimit;
+    private final long backlogLimit;
+    private long requests;
+    private long valueBytes;
+    private boolean diskFull;
+    private boolean locksFull;
+
+    public Admission(Context context) {
+        this.context = context;
+        requestLimit = context.settings.get(Setting.REQUEST_LIMIT);
+        backlogLimit = context.settings.get(Setting.BACKLOG_BYTES);
+    }
+
+    public boolean isDiskFull() {
+        return diskFull;
+    }
+
+    public void observeFreeSpace(long bytes) {
+        diskFull = bytes < context.settings.get(Setting.DISK_RESERVE_BYTES);
+    }
+
+    public void observeLocks(long bytes) {
+        locksFull = bytes > context.settings.get(Setting.LOCK_BYTES);
+    }
+
+    /** Counts the call as in progress. If it may not go on, answers it and returns false. */
+    boolean enter(Call call) {
+        Request request = call.request();
+        boolean starts = request.hasGet() || request.hasScan() || request.hasPrewrite() || request.hasTurn();
+        boolean backlogged = request.hasPrewrite() && (valueBytes + context.backlogBytes() > backlogLimit || locksFull);
+        requests++;
+        valueBytes += request.getPrewrite().getValue().size();
+        if (backlogged || requests > (starts ? requestLimit : 2 * requestLimit)) {
+            context.count(Counter.OVERLOAD_REFUSALS);
+            call.reply(Code.OVERLOADED, "node " + context.self() + " is overloaded");
+        }
+        return !call.isAnswered();
+    }
+
+    /** For a call that this node is about to serve itself. */
+    boolean hasRoomFor(Call call) {
+        if (diskFull && call.request().hasPrewrite()) {
+            context.count(Counter.DISK_FULL_REFUSALS);
+            call.reply(Code.DISK_FULL, "the disk of node " + context.self() + " is full: free space or add nodes");
+        }
+        return !call.isAnswered();
+    }
+
+    void leave(Call call) {
+        requests--;
+        valueBytes -= call.request().getPrewrite().getValue().size();
+    }
+}

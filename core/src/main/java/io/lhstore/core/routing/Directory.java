@@ -1,0 +1,122 @@
+package io.lhstore.core.routing;
+
+import io.lhstore.core.replica.Machine;
+import io.lhstore.core.replica.Replica;
+import io.lhstore.core.replica.Replicas;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.Placement;
+import io.lhstore.protocol.wire.Request;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The best that this node knows of which group a request is for, and who leads it. */
+public final class Directory {
+    private final Context context;
+    private final Replicas replicas;
+    private final boolean paperForwarding;
+
+    /** For the control group and the oracle only: a remembered bucket leader could cost a forward. */
+    private final Int2IntMap lastLeaders = new Int2IntOpenHashMap();
+
+    public Directory(Context context, Replicas replicas) {
+        this.context = context;
+        this.replicas = replicas;
+        paperForwarding = context.settings.isOn(Setting.PAPER_FORWARDING);
+    }
+
+    /** The node to ask: this one if its own replica leads or is waiting for an election, or 0 if there is none. */
+    public int leaderOf(int group) {
+        Replica replica = replica(group);
+        if (replica == null) {
+            int last = lastLeaders.get(group);
+            return last != 0 && isUsable(last) ? last : firstUsable(context.layout.replicas(group));
+        }
+        if (replica.raft().leaderId() != 0) {
+            return replica.raft().leaderId();
+        }
+        // A replica that a move has left behind hears from no leader again.
+        Placement placement = context.layout.placement(group);
+        return placement != null
+                        && placement.getTargetCount() > 0
+                        && !placement.getTargetList().contains(context.self())
+                ? firstUsable(placement.getTargetList())
+                : context.self();
+    }
+
+    public void learn(int group, int leader) {
+        if (!Groups.isBucket(group) && leader != 0) {
+            lastLeaders.put(group, leader);
+        }
+    }
+
+    /** This node's replica of the group, if it has the data. */
+    @Nullable
+    Replica replica(int group) {
+        Replica replica = replicas.find(group);
+        return replica != null && replica.machine() != null ? replica : null;
+    }
+
+    int groupOf(Request request) {
+        if (request.hasTimestamps() || request.getAdmin().hasAdvanceOracle()) {
+            return Groups.ORACLE;
+        }
+        if (request.hasAdmin()) {
+            return Groups.CONTROL;
+        }
+        long position = Keys.position(request.getKey());
+        long hash = Long.reverse(position);
+        Replica addressed = replicas.find(request.getBucket());
+        Machine machine = addressed == null ? null : addressed.machine();
+        if (addressed != null && machine != null) {
+            int next = Lh.forward(hash, addressed.group(), machine.level());
+            boolean trusted = paperForwarding || addressed.service() != null;
+            if (next == addressed.group() ? trusted : paperForwarding && replica(next) == null) {
+                return next;
+            }
+        }
+        // Both are ancestors of the true owner, or the owner itself, so the larger is the nearer.
+        Replica holder = replicas.holding(position);
+        int owner = Math.max(context.layout.owner(hash), holder == null ? 0 : holder.group());
+        // A replica here may have split before the table heard of it, and the child be elsewhere already.
+        for (Replica local = replica(owner); local != null && !holds(local, position); local = replica(owner)) {
+            Machine split = local.machine();
+            owner = Lh.forward(hash, owner, split == null ? 0 : split.level());
+        }
+        return owner;
+    }
+
+    private static boolean holds(Replica replica, long position) {
+        Range range = replica.range();
+        return range != null && range.contains(position);
+    }
+
+    private int firstUsable(List<Integer> nodes) {
+        int fallback = 0;
+        for (int node : nodes) {
+            if (isUsable(node)) {
+                return node;
+            }
+            if (node != context.self() && (fallback == 0 || context.random.nextBoolean())) {
+                fallback = node;
+            }
+        }
+        return fallback;
+    }
+
+    private boolean isUsable(int node) {
+        Member member = context.layout.member(node);
+        return node != context.self()
+                && member != null
+                && member.getState() != Member.State.DOWN
+                && member.getState() != Member.State.REMOVED
+                && !context.peers.isSuspect(node, context.now());
+    }
+}

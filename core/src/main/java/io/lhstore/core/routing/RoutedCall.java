@@ -1,0 +1,65 @@
+package io.lhstore.core.routing;
+
+import io.lhstore.core.replica.Replica;
+import io.lhstore.core.runtime.Call;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A call, with where it came from and where it has got to. */
+final class RoutedCall implements Call {
+    enum Source {
+        CLIENT,
+        PEER,
+        SELF
+    }
+
+    final Source source;
+    final long arrivedAt;
+    private final Request request;
+    private final Router router;
+    final Consumer<Response.Builder> answer;
+    private boolean answered;
+
+    int group;
+
+    /** The local replica whose state decided the route, and its epoch then. */
+    @Nullable
+    Replica via;
+
+    int viaEpoch;
+
+    /** The node that it was passed on to, or 0, with the id, time and table version of that. */
+    int forwardedTo;
+
+    long forwardId;
+    long forwardedAt;
+    long view;
+
+    RoutedCall(Request request, Source source, long now, Router router, Consumer<Response.Builder> answer) {
+        this.request = request;
+        this.source = source;
+        this.arrivedAt = now;
+        this.router = router;
+        this.answer = answer;
+    }
+
+    @Override
+    public Request request() {
+        return request;
+    }
+
+    @Override
+    public boolean isAnswered() {
+        return answered;
+    }
+
+    @Override
+    public void reply(Response.Builder response) {
+        if (!answered) {
+            answered = true;
+            router.finish(this, response);
+        }
+    }
+}

@@ -1,0 +1,265 @@
+package io.lhstore.core.routing;
+
+import io.lhstore.core.oracle.Relay;
+import io.lhstore.core.replica.Replica;
+import io.lhstore.core.replica.Replicas;
+import io.lhstore.core.replica.Service;
+import io.lhstore.core.routing.RoutedCall.Source;
+import io.lhstore.core.runtime.Call;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.txn.Scans;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.Response.Code;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Serves each request here, holds it while a leader is found, or forwards it. An answer goes back the way that the
+ * request came, so the first forwarder knows for how long its view of the table is still in use.
+ */
+public final class Router {
+    private static final int MOST_FORWARDS = 2;
+
+    private final Context context;
+    private final Replicas replicas;
+    private final Directory directory;
+    private final Admission admission;
+    private final Relay relay;
+    private final long waitMillis;
+    private final long silenceMillis;
+
+    /** In order of arrival. Answered ones are dropped at the next tick. */
+    private final List<RoutedCall> calls = new ArrayList<>();
+
+    private final Long2ObjectMap<RoutedCall> forwarded = new Long2ObjectOpenHashMap<>();
+    private long lastForwardId;
+    private long routeChangesSeen;
+
+    public Router(Context context, Replicas replicas, Directory directory, Admission admission) {
+        this.context = context;
+        this.replicas = replicas;
+        this.directory = directory;
+        this.admission = admission;
+        relay = new Relay(context);
+        waitMillis = context.settings.get(Setting.WAIT_MILLIS);
+        silenceMillis = context.settings.get(Setting.ELECTION_MILLIS) / 2;
+        // An answer to an earlier boot must match no request of this one.
+        lastForwardId = context.random.nextLong() >>> 2;
+    }
+
+    public void fromClient(long connection, Request request) {
+        accept(request, Source.CLIENT, response -> {
+            if (request.getId() != 0) {
+                context.outbox.reply(connection, response.build());
+            }
+        });
+    }
+
+    public void fromPeer(int node, Request request) {
+        accept(request, Source.PEER, response -> context.outbox.send(node, response.build()));
+    }
+
+    public void answered(Response response) {
+        RoutedCall call = forwarded.get(response.getId());
+        if (call != null) {
+            directory.learn(call.group, response.getRoute().getLeader());
+            call.reply(response.toBuilder());
+        }
+    }
+
+    /** The oldest table version that this node holds or has a forward in flight under. */
+    public long oldestView() {
+        long oldest = context.layout.version();
+        for (RoutedCall call : forwarded.values()) {
+            oldest = Math.min(oldest, call.view);
+        }
+        return oldest;
+    }
+
+    public boolean hasWork() {
+        return !context.questions.isEmpty() || routeChangesSeen != replicas.routeChanges();
+    }
+
+    public void flush() {
+        relay.flush();
+        for (var question = context.questions.poll(); question != null; question = context.questions.poll()) {
+            accept(question.request(), Source.SELF, question.answer());
+        }
+        if (routeChangesSeen != replicas.routeChanges()) {
+            routeChangesSeen = replicas.routeChanges();
+            for (RoutedCall call : calls) {
+                if (!call.isAnswered() && call.via != null && call.via.epoch() != call.viaEpoch) {
+                    reroute(call);
+                }
+            }
+        }
+    }
+
+    public void tick() {
+        calls.removeIf(RoutedCall::isAnswered);
+        for (RoutedCall call : calls) {
+            if (call.forwardedTo != 0) {
+                checkForward(call);
+            } else if (context.now() - call.arrivedAt > waitMillis) {
+                call.reply(Code.RETRY, Waits.explain(call.group, directory.replica(call.group)));
+            }
+        }
+    }
+
+    /** Adds what the sender needs to find its way next time. */
+    void finish(RoutedCall call, Response.Builder response) {
+        Request request = call.request();
+        admission.leave(call);
+        if (call.forwardedTo != 0) {
+            forwarded.remove(call.forwardId);
+        } else if (request.getForwards() > 0) {
+            response.setForwards(request.getForwards());
+        }
+        boolean misdirected = response.getForwards() > 0 || response.getCode() == Code.RETRY;
+        if (!response.hasRoute() && (misdirected || call.group == Groups.ORACLE)) {
+            Replica replica = directory.replica(call.group);
+            response.getRouteBuilder()
+                    .setGroup(call.group)
+                    .setLeader(replica == null ? 0 : replica.raft().leaderId());
+        }
+        if (call.source == Source.CLIENT && misdirected && Groups.isBucket(call.group)) {
+            int image = context.layout.buckets();
+            int addressed = request.getBucket();
+            response.getRouteBuilder()
+                    .setAdjustedImage(Math.min(image, Lh.adjustedImage(addressed, Lh.bucketLevel(addressed, image))));
+            countForwards(response);
+        }
+        call.answer.accept(response.setId(request.getId()));
+    }
+
+    private void countForwards(Response.Builder response) {
+        if (response.getRoute().getRefusedThird()) {
+            context.count(Counter.FORWARDS_REFUSED_THIRD);
+        } else if (response.getForwards() > 0) {
+            context.count(response.getForwards() == 1 ? Counter.FORWARDS_ONE : Counter.FORWARDS_TWO);
+        }
+    }
+
+    private void accept(Request request, Source source, Consumer<Response.Builder> answer) {
+        RoutedCall call = new RoutedCall(request, source, context.now(), this, answer);
+        if (!admission.enter(call)) {
+            return;
+        }
+        String problem = source == Source.CLIENT ? Validation.problem(request) : null;
+        if (problem != null) {
+            call.reply(Code.INVALID, problem);
+        } else if (source == Source.CLIENT && request.hasTimestamps()) {
+            call.group = Groups.ORACLE;
+            relay.serve(call);
+        } else if (request.getScan().getReplicaIndex() != 0) {
+            scanOwnReplica(call);
+        } else {
+            route(call);
+            if (!call.isAnswered()) {
+                calls.add(call);
+            }
+        }
+    }
+
+    private void route(RoutedCall call) {
+        call.group = directory.groupOf(call.request());
+        Replica replica = directory.replica(call.group);
+        call.via = replica;
+        if (replica != null) {
+            call.viaEpoch = replica.epoch();
+            Service service = replica.service();
+            if (service != null) {
+                if (admission.hasRoomFor(call)) {
+                    service.serve(call);
+                }
+                return;
+            }
+        }
+        int leader = directory.leaderOf(call.group);
+        if (leader == 0) {
+            call.reply(Code.RETRY, Waits.explain(call.group, replica));
+        } else if (leader != context.self()) {
+            forward(call, leader);
+        }
+    }
+
+    private void reroute(RoutedCall call) {
+        if (call.forwardedTo == 0) {
+            route(call);
+        } else if (call.via != null && call.via.raft().leaderId() != call.forwardedTo && isSilent(call)) {
+            call.reply(Code.RETRY, Waits.explain(call.group, call.via));
+        }
+    }
+
+    private void forward(RoutedCall call, int node) {
+        Request request = call.request();
+        if (request.getForwards() >= MOST_FORWARDS) {
+            Response.Builder refusal =
+                    Response.newBuilder().setCode(Code.RETRY).setDetail("the layout changed under the request");
+            refusal.getRouteBuilder().setGroup(call.group).setLeader(node).setRefusedThird(true);
+            call.reply(refusal);
+            return;
+        }
+        call.forwardedTo = node;
+        call.forwardId = ++lastForwardId;
+        call.forwardedAt = context.now();
+        call.view = context.layout.version();
+        forwarded.put(call.forwardId, call);
+        context.outbox.send(
+                node,
+                request.toBuilder()
+                        .setId(call.forwardId)
+                        .setBucket(Math.max(0, call.group))
+                        .setForwards(request.getForwards() + 1)
+                        .build());
+    }
+
+    /** A live node answers within the wait limit. One that shares a group with this one is never silent for long. */
+    private void checkForward(RoutedCall call) {
+        long waited = context.now() - call.forwardedAt;
+        boolean promptlyExpected = call.via != null || !Groups.isBucket(call.group);
+        if (waited > waitMillis + silenceMillis || (promptlyExpected && waited > silenceMillis && isSilent(call))) {
+            if (isSilent(call)) {
+                context.peers.suspect(call.forwardedTo, context.now());
+            }
+            call.reply(Code.RETRY, "node " + call.forwardedTo + " does not answer for " + Groups.name(call.group));
+        }
+    }
+
+    private boolean isSilent(RoutedCall call) {
+        return context.now() - context.peers.heardAt(call.forwardedTo) > silenceMillis;
+    }
+
+    private void scanOwnReplica(Call call) {
+        Replica replica = replicas.holding(Keys.position(call.request().getKey()));
+        Range range = replica == null ? null : replica.range();
+        if (replica == null
+                || range == null
+                || replica.group() != call.request().getBucket()
+                || !replica.raft().isProven()
+                || replica.raft().applied() < call.request().getScan().getReplicaIndex()) {
+            call.reply(Code.RETRY, "node " + context.self() + " has no current replica of that bucket");
+            return;
+        }
+        int epoch = replica.epoch();
+        long applied = replica.raft().applied();
+        context.rows.afterWritten(() -> Scans.readPage(call, range, applied, context, done -> page -> {
+            if (replica.epoch() == epoch) {
+                done.accept(page);
+            } else {
+                call.reply(Code.RETRY, "the replica changed during the scan");
+            }
+        }));
+        context.rows.hurry();
+    }
+}

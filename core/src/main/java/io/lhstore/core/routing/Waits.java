@@ -1,0 +1,28 @@
+package io.lhstore.core.routing;
+
+import io.lhstore.core.replica.Replica;
+import io.lhstore.protocol.Groups;
+import org.jspecify.annotations.Nullable;
+
+/** Says why a request got nowhere, in words that end up in the client's error. */
+final class Waits {
+    private Waits() {}
+
+    static String explain(int group, @Nullable Replica replica) {
+        String name = Groups.name(group);
+        if (replica == null) {
+            return "no replica of " + name + " can be reached";
+        }
+        if (replica.service() != null) {
+            return "a lock or a slow replica kept " + name + " waiting";
+        }
+        if (replica.raft().leaderId() != 0) {
+            return name + " is changing its leader";
+        }
+        return name + " has no leader: too few of its nodes "
+                + replica.raft().configuration().getVotersList()
+                + " are up. A node that has restarted can't stand in for one that is down, because its disk may be an"
+                + " old copy. Start the missing nodes, or, if a restarted node's disk is current, run"
+                + " `lhstore node trust ID`";
+    }
+}

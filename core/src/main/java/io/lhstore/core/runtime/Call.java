@@ -1,0 +1,21 @@
+package io.lhstore.core.runtime;
+
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+
+/** A request in progress. Only its first reply counts, since it may have been sent back for waiting too long. */
+public interface Call {
+    Request request();
+
+    boolean isAnswered();
+
+    void reply(Response.Builder response);
+
+    default void reply(Response.Code code) {
+        reply(Response.newBuilder().setCode(code));
+    }
+
+    default void reply(Response.Code code, String detail) {
+        reply(Response.newBuilder().setCode(code).setDetail(detail));
+    }
+}

@@ -1,0 +1,31 @@
+package io.lhstore.core.runtime;
+
+/** The node's own time. It counts ticks, so a node that was paused does not take the pause for others' silence. */
+public final class Clock {
+    private final long longestStep;
+    private long lastTick = Long.MIN_VALUE;
+    private long now;
+    private long wall;
+
+    Clock(long longestStep) {
+        this.longestStep = longestStep;
+    }
+
+    public void tick(long monotonicMillis, long wallMillis) {
+        if (lastTick != Long.MIN_VALUE) {
+            now += Math.clamp(monotonicMillis - lastTick, 0, longestStep);
+        }
+        lastTick = monotonicMillis;
+        wall = wallMillis;
+    }
+
+    /** Milliseconds since the node started. */
+    public long now() {
+        return now;
+    }
+
+    /** Unix milliseconds, which may jump either way. */
+    public long wall() {
+        return wall;
+    }
+}

@@ -1,0 +1,23 @@
+package io.lhstore.core.runtime;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.lhstore.core.io.DamagedException;
+
+/** Decodes what nodes wrote for each other and for themselves. */
+public final class Messages {
+    private Messages() {}
+
+    /** The result shares its byte strings with the input, so a value is not copied. */
+    public static <T> T parse(Parser<T> parser, ByteString bytes) {
+        CodedInputStream input = bytes.newCodedInput();
+        input.enableAliasing(true);
+        try {
+            return parser.parseFrom(input);
+        } catch (InvalidProtocolBufferException e) {
+            throw new DamagedException("a checksummed record does not decode", e);
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package io.lhstore.core.runtime;
+
+import com.google.protobuf.MessageLite;
+import io.lhstore.core.io.Network;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.core.settings.Counters;
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.PeerMessage;
+import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers all that the node has for one peer or client into one frame, whichever groups it is about. */
+public final class Outbox {
+    /** For a node if it has an id or an address, else for a client's connection. */
+    private static final class Draft {
+        final Frame.Builder frame = Frame.newBuilder();
+        final int node;
+        final long connection;
+        final @Nullable String address;
+        long bytes;
+
+        Draft(int node, long connection, @Nullable String address) {
+            this.node = node;
+            this.connection = connection;
+            this.address = address;
+        }
+    }
+
+    private final Network network;
+    private final Layout layout;
+    private final Counters counters;
+    private final List<Draft> drafts = new ArrayList<>();
+    private final Int2ObjectMap<Draft> byNode = new Int2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<Draft> byConnection = new Long2ObjectOpenHashMap<>();
+
+    Outbox(Network network, Layout layout, Counters counters) {
+        this.network = network;
+        this.layout = layout;
+        this.counters = counters;
+    }
+
+    public void send(int node, RaftMessage message) {
+        forNode(node, message).addRaft(message);
+    }
+
+    public void send(int node, PeerMessage message) {
+        forNode(node, message).addPeer(message);
+    }
+
+    public void send(int node, Request request) {
+        forNode(node, request).addRequests(request);
+    }
+
+    public void send(int node, Response response) {
+        forNode(node, response).addResponses(response);
+    }
+
+    /** To a node that the table may not list. */
+    public void send(String address, PeerMessage message) {
+        open(new Draft(0, 0, address)).frame.addPeer(message);
+    }
+
+    public void reply(long connection, Response response) {
+        Draft draft = byConnection.get(connection);
+        if (draft == null || draft.bytes >= Limits.FRAME_TARGET_BYTES) {
+            draft = open(new Draft(0, connection, null));
+            byConnection.put(connection, draft);
+        }
+        draft.bytes += response.getSerializedSize();
+        draft.frame.addResponses(response);
+    }
+
+    public void flush(int self, boolean diskFull) {
+        for (Draft draft : drafts) {
+            Frame frame = draft.frame
+                    .setCluster(layout.parameters().getCluster())
+                    .setFrom(self)
+                    .setBuckets(layout.buckets())
+                    .setTableVersion(layout.version())
+                    .setDiskFull(diskFull)
+                    .build();
+            if (draft.address != null) {
+                network.send(draft.address, frame);
+            } else if (draft.node == 0) {
+                byConnection.remove(draft.connection);
+                network.reply(draft.connection, frame);
+            } else {
+                byNode.remove(draft.node);
+                // A node too new for this table is reached once the table has it: senders repeat themselves.
+                Member member = layout.member(draft.node);
+                if (member != null && member.getState() != Member.State.REMOVED) {
+                    network.send(member.getAddress(), frame);
+                }
+            }
+        }
+        counters.add(Counter.FRAMES_SENT, drafts.size());
+        drafts.clear();
+    }
+
+    private Frame.Builder forNode(int node, MessageLite message) {
+        Draft draft = byNode.get(node);
+        if (draft == null || draft.bytes >= Limits.FRAME_TARGET_BYTES) {
+            draft = open(new Draft(node, 0, null));
+            byNode.put(node, draft);
+        }
+        draft.bytes += message.getSerializedSize();
+        return draft.frame;
+    }
+
+    private Draft open(Draft draft) {
+        drafts.add(draft);
+        return draft;
+    }
+}

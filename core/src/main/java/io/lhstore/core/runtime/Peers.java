@@ -1,0 +1,46 @@
+package io.lhstore.core.runtime;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+
+/** What this node has lately seen of the others. All of it is a hint. */
+public final class Peers {
+    private static final long MEMORY_MILLIS = 3000;
+
+    private final Int2LongMap heardAt = new Int2LongOpenHashMap();
+    private final Int2LongMap suspectUntil = new Int2LongOpenHashMap();
+    private final IntSet full = new IntOpenHashSet();
+
+    public void heard(int node, boolean diskFull, long now) {
+        heardAt.put(node, now);
+        suspectUntil.remove(node);
+        if (diskFull) {
+            full.add(node);
+        } else {
+            full.remove(node);
+        }
+    }
+
+    public long heardAt(int node) {
+        return heardAt.get(node);
+    }
+
+    /** It did not answer: try others first for a while. */
+    public void suspect(int node, long now) {
+        suspectUntil.put(node, now + MEMORY_MILLIS);
+    }
+
+    public boolean isSuspect(int node, long now) {
+        return now < suspectUntil.get(node);
+    }
+
+    public boolean anyFull() {
+        return !full.isEmpty();
+    }
+
+    public boolean isFull(int node, long now) {
+        return full.contains(node) && now - heardAt(node) < MEMORY_MILLIS;
+    }
+}

@@ -1,0 +1,26 @@
+package io.lhstore.core.runtime;
+
+/** Something that is done at most once in a period, and first at once. */
+public final class Period {
+    private final Clock clock;
+    private final long millis;
+    private long next;
+
+    public Period(Clock clock, long millis) {
+        this.clock = clock;
+        this.millis = millis;
+    }
+
+    /** If true, the next period starts. */
+    public boolean isDue() {
+        if (clock.now() < next) {
+            return false;
+        }
+        next = clock.now() + millis;
+        return true;
+    }
+
+    public void hurry() {
+        next = 0;
+    }
+}

@@ -1,0 +1,143 @@
+package io.lhstore.core.runtime;
+
+import io.lhstore.core.io.Environment;
+import io.lhstore.core.io.Workers.Lane;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.core.settings.Counters;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.wire.LogBatch;
+import io.lhstore.protocol.wire.LogRecord;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
+/** Group commit: while one batch is being synced, the records of all groups gather for the next. */
+public final class SharedLog {
+    private final Environment environment;
+    private final Clock clock;
+    private final Counters counters;
+    private final long stallMillis;
+
+    private boolean replaying = true;
+    private LogBatch.Builder open = LogBatch.newBuilder();
+    private long openBytes;
+    private List<Runnable> afterOpen = new ArrayList<>();
+
+    private boolean syncing;
+    private long syncingBytes;
+    private long syncStartedAt;
+    private List<Runnable> afterSyncing = new ArrayList<>();
+
+    private final Queue<Runnable> ready = new ArrayDeque<>();
+    private long durable;
+    private long totalBytes;
+
+    SharedLog(Environment environment, Settings settings, Clock clock, Counters counters) {
+        this.environment = environment;
+        this.clock = clock;
+        this.counters = counters;
+        stallMillis = settings.get(Setting.DISK_STALL_MILLIS);
+    }
+
+    /** Until this call the node is repeating what its log says, so new records and actions are dropped. */
+    public void endReplay(long lastSequence, long replayedBytes) {
+        replaying = false;
+        durable = lastSequence;
+        totalBytes = replayedBytes;
+    }
+
+    public boolean isReplaying() {
+        return replaying;
+    }
+
+    public void append(LogRecord record) {
+        if (!replaying) {
+            open.addRecords(record);
+            openBytes += record.getSerializedSize() + 1;
+        }
+    }
+
+    /** Runs the action, in order and never from this call, once every earlier record is durable. */
+    public void afterSync(Runnable action) {
+        if (replaying) {
+            return;
+        }
+        if (openBytes > 0) {
+            afterOpen.add(action);
+        } else if (syncing) {
+            afterSyncing.add(action);
+        } else {
+            ready.add(action);
+        }
+    }
+
+    public boolean hasReadyActions() {
+        return !ready.isEmpty();
+    }
+
+    public void runReadyActions() {
+        for (Runnable action = ready.poll(); action != null; action = ready.poll()) {
+            action.run();
+        }
+    }
+
+    /** Whether {@link #sync} should be called. An idle log is synced now and then, to notice a disk that hangs. */
+    public boolean wantsSync() {
+        return !syncing && (openBytes > 0 || clock.now() - syncStartedAt > stallMillis / 2);
+    }
+
+    /** Starts to sync the gathered records, and returns the sequence number of their batch. */
+    public long sync() {
+        LogBatch batch = open.setSequence(durable + 1).build();
+        syncing = true;
+        syncStartedAt = clock.now();
+        syncingBytes = openBytes;
+        afterSyncing = afterOpen;
+        open = LogBatch.newBuilder();
+        openBytes = 0;
+        afterOpen = new ArrayList<>();
+        environment
+                .workers()
+                .run(
+                        Lane.LOG,
+                        () -> {
+                            environment.log().append(batch);
+                            return batch.getSequence();
+                        },
+                        this::synced);
+        return batch.getSequence();
+    }
+
+    public long durableSequence() {
+        return durable;
+    }
+
+    public boolean isStalled() {
+        return syncing && clock.now() - syncStartedAt > stallMillis;
+    }
+
+    /** Replayed, and written since. */
+    public long totalBytes() {
+        return totalBytes;
+    }
+
+    long backlogBytes() {
+        return openBytes + syncingBytes;
+    }
+
+    private void synced(long sequence) {
+        if (isStalled()) {
+            counters.increment(Counter.DISK_STALLS);
+        }
+        counters.increment(Counter.LOG_SYNCS);
+        counters.add(Counter.LOG_BYTES, syncingBytes);
+        // Even an empty batch takes room in the file.
+        totalBytes += syncingBytes + 64;
+        durable = sequence;
+        syncing = false;
+        syncingBytes = 0;
+        ready.addAll(afterSyncing);
+    }
+}

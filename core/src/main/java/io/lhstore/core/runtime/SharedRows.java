@@ -1,0 +1,158 @@
+package io.lhstore.core.runtime;
+
+import io.lhstore.core.io.Environment;
+import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.Rows;
+import io.lhstore.core.io.Workers.Lane;
+import io.lhstore.protocol.Range;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Batches the node's use of its rows. Changes are written a tick's worth at a time, and only after the log records
+ * that caused them are durable, so the rows are never ahead of the log.
+ */
+public final class SharedRows {
+    /** Enough to spread the cost of a hand-off, and few enough to keep a cold disk's queue busy. */
+    private static final int READS_PER_TASK = 32;
+
+    private static final int ROW_OVERHEAD_BYTES = 64;
+
+    private final Environment environment;
+    private final SharedLog log;
+    private final long batchBytes;
+
+    private List<RowChange> changes = new ArrayList<>();
+    private List<Runnable> afterChanges = new ArrayList<>();
+    private long changeBytes;
+    private long writingBytes;
+    private boolean hurried;
+
+    /** Each does its read, and returns what to do with the result on the node's thread. */
+    private List<Function<Rows, Runnable>> reads = new ArrayList<>();
+
+    SharedRows(Environment environment, SharedLog log, long batchBytes) {
+        this.environment = environment;
+        this.log = log;
+        this.batchBytes = batchBytes;
+    }
+
+    public void change(RowChange change) {
+        changes.add(change);
+        changeBytes += ROW_OVERHEAD_BYTES;
+        if (change instanceof RowChange.Version version) {
+            changeBytes += version.key().size()
+                    + (version.value() == null ? 0 : version.value().size());
+        }
+    }
+
+    /** Runs the action once reads see all earlier changes. */
+    public void afterWritten(Runnable action) {
+        afterChanges.add(action);
+    }
+
+    /** Somebody waits: don't gather for longer than this pass of the loop. */
+    public void hurry() {
+        hurried = true;
+    }
+
+    public <T> void read(Function<Rows, T> read, Consumer<T> done) {
+        reads.add(rows -> {
+            T result = read.apply(rows);
+            return () -> done.accept(result);
+        });
+        if (reads.size() == READS_PER_TASK) {
+            startReads();
+        }
+    }
+
+    /** For work that may take long. */
+    public <T> void inBulk(Function<Rows, T> work, Consumer<T> done) {
+        environment.workers().run(Lane.BULK, () -> work.apply(environment.rows()), done);
+    }
+
+    public void inBulk(Consumer<Rows> work, Runnable done) {
+        environment
+                .workers()
+                .run(
+                        Lane.BULK,
+                        () -> {
+                            work.accept(environment.rows());
+                            return done;
+                        },
+                        Runnable::run);
+    }
+
+    /** The export holds exactly the changes made before this call. */
+    public void export(Range range, Consumer<Rows.Export> opened) {
+        startWrite();
+        log.afterSync(() ->
+                environment.workers().run(Lane.WRITE, () -> environment.rows().export(range), opened));
+    }
+
+    public void flush() {
+        if (hurried || changeBytes >= batchBytes) {
+            startWrite();
+        }
+        startReads();
+    }
+
+    /** While the log is replayed, the node's own thread writes. */
+    public void writeReplayed(long sequence, boolean evenIfFew) {
+        if (!changes.isEmpty() && (evenIfFew || changeBytes >= batchBytes)) {
+            environment.rows().write(sequence, changes);
+            changes = new ArrayList<>();
+            changeBytes = 0;
+        }
+    }
+
+    long backlogBytes() {
+        return changeBytes + writingBytes;
+    }
+
+    private void startWrite() {
+        hurried = false;
+        if (changes.isEmpty() && afterChanges.isEmpty()) {
+            return;
+        }
+        List<RowChange> batch = changes;
+        List<Runnable> actions = afterChanges;
+        long bytes = changeBytes;
+        changes = new ArrayList<>();
+        afterChanges = new ArrayList<>();
+        changeBytes = 0;
+        writingBytes += bytes;
+        log.afterSync(() -> {
+            long sequence = log.durableSequence();
+            environment.workers().run(Lane.WRITE, () -> write(sequence, batch, actions), done -> {
+                writingBytes -= bytes;
+                done.forEach(Runnable::run);
+            });
+        });
+    }
+
+    private List<Runnable> write(long sequence, List<RowChange> batch, List<Runnable> actions) {
+        if (!batch.isEmpty()) {
+            environment.rows().write(sequence, batch);
+        }
+        return actions;
+    }
+
+    private void startReads() {
+        if (reads.isEmpty()) {
+            return;
+        }
+        List<Function<Rows, Runnable>> batch = reads;
+        reads = new ArrayList<>();
+        environment
+                .workers()
+                .run(
+                        Lane.READ,
+                        () -> batch.stream()
+                                .map(read -> read.apply(environment.rows()))
+                                .toList(),
+                        results -> results.forEach(Runnable::run));
+    }
+}

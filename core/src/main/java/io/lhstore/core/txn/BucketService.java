@@ -1,0 +1,117 @@
+package io.lhstore.core.txn;
+
+import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.replica.Service;
+import io.lhstore.core.replica.Tenure;
+import io.lhstore.core.runtime.Call;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Period;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.wire.Command;
+import io.lhstore.protocol.wire.NodeInfo;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response.Code;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** A bucket's leader for one tenure. */
+public final class BucketService implements Service {
+    private final int number;
+    private final Context context;
+    private final Cells cells;
+    private final Gets gets;
+    private final Scans scans;
+    private final Prewrites prewrites;
+    private final Primaries primaries;
+    private final Resolver resolver;
+    private final Period sweep;
+
+    public BucketService(Bucket bucket, Tenure tenure, RecentWrites recentWrites) {
+        number = bucket.number();
+        context = tenure.context();
+        cells = new Cells(bucket, tenure, recentWrites);
+        gets = new Gets(tenure, cells);
+        scans = new Scans(tenure, cells, bucket.range());
+        prewrites = new Prewrites(tenure, cells);
+        primaries = new Primaries(tenure, cells);
+        resolver = new Resolver(tenure, cells);
+        sweep = context.every(Setting.LOCK_PATIENCE_MILLIS);
+    }
+
+    @Override
+    public void serve(Call call) {
+        Request request = call.request();
+        switch (request.getOperationCase()) {
+            case GET -> gets.serve(call);
+            case SCAN -> scans.serve(call);
+            case PREWRITE -> prewrites.serve(call);
+            case COMMIT -> {
+                if (request.getCommit().getSecondary()) {
+                    commitSecondary(call);
+                } else {
+                    primaries.serve(call);
+                }
+            }
+            case ROLLBACK -> rollBack(call);
+            case CHECK -> primaries.serve(call);
+            case RENEW -> primaries.renew(call);
+            case TURN -> cells.turns.serve(cells.obtain(request.getKey()), call);
+            default -> throw new IllegalArgumentException("not for a bucket: " + request.getOperationCase());
+        }
+    }
+
+    @Override
+    public void tick() {
+        cells.turns.tick();
+        if (sweep.isDue()) {
+            resolver.sweep();
+            primaries.forgetSilentOwners();
+            cells.raiseFence(context.layout.fence());
+        }
+    }
+
+    @Override
+    public void flush(boolean all) {
+        cells.proposals.flush(all);
+    }
+
+    @Override
+    public void split() {
+        cells.proposals.add(Command.newBuilder().setKind(Command.Kind.SPLIT).build(), null);
+    }
+
+    public Stream<NodeInfo.Lock> locks() {
+        return cells.all().stream()
+                .filter(cell -> cell.lock != null)
+                .map(cell -> NodeInfo.Lock.newBuilder()
+                        .setKey(cell.key)
+                        .setPrimary(Objects.requireNonNull(cell.lock).getPrimary())
+                        .setStart(cell.lock.getStart())
+                        .setAgeMillis(context.now() - cell.lockedAt)
+                        .setBucket(number)
+                        .build());
+    }
+
+    private void commitSecondary(Call call) {
+        Request request = call.request();
+        Cell cell = cells.find(request.getKey());
+        if (cell != null && cell.isLockedBy(request.getTimestamp())) {
+            cells.commit(cell, request.getCommit().getCommit(), false);
+        }
+        acknowledge(call, cell == null ? Batch.PAST : cell.lastBatch);
+    }
+
+    private void rollBack(Call call) {
+        Cell cell = cells.obtain(call.request().getKey());
+        acknowledge(call, cells.rollBack(cell, call.request().getTimestamp(), false));
+    }
+
+    /** If the sender wants no answer, the batch need not hurry. Should it be lost, the resolver makes up for it. */
+    private void acknowledge(Call call, Batch batch) {
+        if (call.request().getId() == 0) {
+            call.reply(Code.OK);
+        } else {
+            cells.proposals.afterApplied(batch, () -> call.reply(Code.OK));
+        }
+    }
+}

@@ -1,0 +1,152 @@
+package io.lhstore.core.txn;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.io.Rows;
+import io.lhstore.core.replica.Tenure;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.protocol.wire.Command;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's view of a bucket: its applied state with all proposals on top. Each change here is also a command in
+ * the log, in the same order, so replicas that apply them need check nothing.
+ */
+final class Cells {
+    final Proposals proposals;
+    final Turns turns;
+
+    private final Tenure tenure;
+    private final Context context;
+    private final RecentWrites recentWrites;
+    private final Map<ByteString, Cell> byKey = new LinkedHashMap<>();
+
+    /** Bounds what earlier tenures wrote, which {@link #recentWrites} may not have seen. */
+    private final long inherited;
+
+    private long fence;
+
+    Cells(Bucket bucket, Tenure tenure, RecentWrites recentWrites) {
+        this.tenure = tenure;
+        this.recentWrites = recentWrites;
+        context = tenure.context();
+        proposals = new Proposals(tenure, this::tidy);
+        turns = new Turns(context, this::tidy);
+        inherited = bucket.newest();
+        fence = bucket.fence();
+        for (Command lock : bucket.locks()) {
+            Cell cell = obtain(lock.getKey());
+            cell.lock = lock;
+            cell.lockedAt = context.now();
+        }
+    }
+
+    @Nullable
+    Cell find(ByteString key) {
+        return byKey.get(key);
+    }
+
+    /** The caller leaves it in use, or calls {@link #tidy}. */
+    Cell obtain(ByteString key) {
+        return byKey.computeIfAbsent(key, Cell::new);
+    }
+
+    Collection<Cell> all() {
+        return byKey.values();
+    }
+
+    void tidy(Cell cell) {
+        cell.forgetWritten();
+        if (cell.isIdle()) {
+            byKey.remove(cell.key, cell);
+        }
+    }
+
+    long fence() {
+        return fence;
+    }
+
+    void raiseFence(long timestamp) {
+        if (timestamp > fence) {
+            fence = timestamp;
+            proposals.add(
+                    Command.newBuilder()
+                            .setKind(Command.Kind.FENCE)
+                            .setStart(fence)
+                            .build(),
+                    null);
+        }
+    }
+
+    /** If false, the key has no commit after this start, and no marker at it. */
+    boolean mayHaveChangedSince(ByteString key, long start) {
+        return Math.max(inherited, recentWrites.bound(key)) >= start;
+    }
+
+    /** Reads the rows for a writer. When {@code done} runs, the cell has all that the read may have missed. */
+    <T> void readPinned(Cell cell, Function<Rows, T> read, Consumer<T> done) {
+        cell.pins++;
+        tenure.read(read, result -> {
+            done.accept(result);
+            cell.pins--;
+            tidy(cell);
+        });
+    }
+
+    Batch lock(Cell cell, Command lock) {
+        cell.lock = lock;
+        cell.lockedAt = context.now();
+        cell.lockBatch = proposals.add(lock, cell);
+        return cell.lockBatch;
+    }
+
+    /** With {@code deciding}, this is the primary, and nobody may rely on the commit until it is applied. */
+    Batch commit(Cell cell, long commit, boolean deciding) {
+        Command lock = Objects.requireNonNull(cell.lock);
+        Command.Builder command = Command.newBuilder().setKind(Command.Kind.COMMIT);
+        return conclude(cell, command, lock.getStart(), commit, lock.hasValue() ? lock.getValue() : null, deciding);
+    }
+
+    /** Leaves a marker, lock or no lock, so that a late prewrite is refused. */
+    Batch rollBack(Cell cell, long start, boolean deciding) {
+        return conclude(cell, Command.newBuilder().setKind(Command.Kind.ROLLBACK), start, 0, null, deciding);
+    }
+
+    void afterUnlock(Cell cell, Runnable action) {
+        if (cell.lockWaiters == null) {
+            cell.lockWaiters = new ArrayList<>();
+        }
+        cell.lockWaiters.add(action);
+        cell.wanted = true;
+    }
+
+    private Batch conclude(
+            Cell cell, Command.Builder command, long start, long commit, @Nullable ByteString value, boolean deciding) {
+        Batch batch = proposals.add(
+                command.setKey(cell.key).setStart(start).setCommit(commit).build(), cell);
+        cell.outcomes = new Cell.Outcome(start, commit, value, batch, cell.outcomes);
+        recentWrites.record(cell.key, Math.max(start, commit));
+        if (deciding) {
+            cell.decidingBatch = batch;
+        }
+        if (cell.isLockedBy(start)) {
+            List<Runnable> waiters = cell.lockWaiters;
+            cell.lock = null;
+            cell.lockWaiters = null;
+            cell.wanted = false;
+            if (waiters != null) {
+                waiters.forEach(Runnable::run);
+            }
+            turns.unlocked(cell);
+        }
+        return batch;
+    }
+}

@@ -1,0 +1,125 @@
+package io.lhstore.core.txn;
+
+import io.lhstore.core.io.Rows;
+import io.lhstore.core.replica.Tenure;
+import io.lhstore.core.runtime.Call;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.Response.Code;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+
+/**
+ * Decides transactions at their primary key, and tells what was decided. An outcome is told only once its entry is
+ * applied, so a deposed leader tells none that is not true.
+ */
+final class Primaries {
+    private final Context context;
+    private final Cells cells;
+    private final long expiryMillis;
+    private final long servingSince;
+
+    /** By start timestamp. An owner may be heard before its primary lock arrives. */
+    private final Long2LongMap renewedAt = new Long2LongOpenHashMap();
+
+    Primaries(Tenure tenure, Cells cells) {
+        this.cells = cells;
+        context = tenure.context();
+        expiryMillis = context.settings.get(Setting.LOCK_EXPIRY_MILLIS);
+        servingSince = context.now();
+    }
+
+    void renew(Call call) {
+        renewedAt.put(call.request().getTimestamp(), context.now());
+        call.reply(Code.OK);
+    }
+
+    void forgetSilentOwners() {
+        renewedAt.values().removeIf((long at) -> context.now() - at > expiryMillis);
+    }
+
+    /** Serves a primary's commit, or a check. */
+    void serve(Call call) {
+        Cell cell = cells.obtain(call.request().getKey());
+        attempt(call, cell, false);
+        if (cell.isIdle()) {
+            cells.tidy(cell);
+        }
+    }
+
+    private void attempt(Call call, Cell cell, boolean notInRows) {
+        long start = call.request().getTimestamp();
+        if (cell.isLockedBy(start)) {
+            decideLocked(call, cell);
+            return;
+        }
+        Cell.Outcome known = cell.outcomeOf(start);
+        if (known != null) {
+            tell(call, known.batch, known.commit == 0 ? Rows.ROLLED_BACK : known.commit);
+        } else if (!notInRows && cells.mayHaveChangedSince(cell.key, start)) {
+            context.count(Counter.DISK_OUTCOME_CHECKS);
+            cells.readPinned(cell, rows -> rows.outcome(cell.key, start), outcome -> {
+                if (outcome == Rows.NO_OUTCOME) {
+                    attempt(call, cell, true);
+                } else {
+                    tell(call, Batch.PAST, outcome);
+                }
+            });
+        } else if (!SafePoint.refuses(call, context.safePoint(), context)) {
+            decideAbsent(call, cell);
+        }
+    }
+
+    private void decideLocked(Call call, Cell cell) {
+        Request request = call.request();
+        if (cell.lock == null || !cell.lock.getPrimary().equals(cell.key)) {
+            call.reply(Code.INVALID, "this key is not the transaction's primary");
+        } else if (request.hasCommit()) {
+            context.count(Counter.COMMITS);
+            long commit = request.getCommit().getCommit();
+            tell(call, cells.commit(cell, commit, true), commit);
+        } else if (request.getCheck().getAbort() == Request.Check.Abort.ALWAYS) {
+            abort(call, cell);
+        } else if (isSilent(request.getTimestamp(), cell.lockedAt)) {
+            context.count(Counter.LOCKS_EXPIRED);
+            abort(call, cell);
+        } else {
+            cells.proposals.afterApplied(cell.lockBatch, () -> call.reply(Code.UNDECIDED));
+        }
+    }
+
+    /** Prewrites go out in parallel, so a missing primary lock may only be late. */
+    private void decideAbsent(Call call, Cell cell) {
+        Request request = call.request();
+        Request.Check.Abort rule = request.hasCommit()
+                ? Request.Check.Abort.ALWAYS
+                : request.getCheck().getAbort();
+        if (rule == Request.Check.Abort.ALWAYS
+                || (rule == Request.Check.Abort.IF_EXPIRED_OR_ABSENT
+                        && isSilent(request.getTimestamp(), servingSince))) {
+            abort(call, cell);
+        } else {
+            call.reply(Code.UNDECIDED);
+        }
+    }
+
+    private boolean isSilent(long start, long since) {
+        return context.now() - Math.max(since, renewedAt.get(start)) > expiryMillis;
+    }
+
+    private void abort(Call call, Cell cell) {
+        tell(call, cells.rollBack(cell, call.request().getTimestamp(), true), Rows.ROLLED_BACK);
+    }
+
+    private void tell(Call call, Batch batch, long outcome) {
+        cells.proposals.afterApplied(
+                batch,
+                () -> call.reply(
+                        outcome == Rows.ROLLED_BACK
+                                ? Response.newBuilder().setCode(Code.ROLLED_BACK)
+                                : Response.newBuilder().setTimestamp(outcome)));
+    }
+}

@@ -1,0 +1,22 @@
+package io.lhstore.core.txn;
+
+import io.lhstore.core.runtime.Call;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.protocol.wire.Response.Code;
+
+/** The refusal of what is too old. It comes after any read of the rows, since clean-up may run during the read. */
+final class SafePoint {
+    private SafePoint() {}
+
+    /** Answers the call, and returns true, if its timestamp is below the limit. */
+    static boolean refuses(Call call, long limit, Context context) {
+        long timestamp = call.request().getTimestamp();
+        if (timestamp >= limit) {
+            return false;
+        }
+        context.count(Counter.TOO_OLD);
+        call.reply(Code.TOO_OLD, "timestamp " + timestamp + " is too old: history is kept from " + limit + " on");
+        return true;
+    }
+}

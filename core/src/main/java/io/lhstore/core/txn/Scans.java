@@ -1,0 +1,115 @@
+package io.lhstore.core.txn;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.io.Rows;
+import io.lhstore.core.replica.Tenure;
+import io.lhstore.core.runtime.Call;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/** Reads one page of a listing or a scan. It waits until the rows alone show the snapshot, and so merges nothing. */
+public final class Scans {
+    private static final int DEFAULT_LIMIT = 10_000;
+
+    private final Tenure tenure;
+    private final Context context;
+    private final Cells cells;
+    private final Range range;
+
+    Scans(Tenure tenure, Cells cells, Range range) {
+        this.tenure = tenure;
+        this.cells = cells;
+        this.range = range;
+        context = tenure.context();
+    }
+
+    /** Answers from the rows as they are. {@code guard} drops the result if the replica has changed meanwhile. */
+    public static void readPage(
+            Call call, Range range, long applied, Context context, UnaryOperator<Consumer<Rows.Page>> guard) {
+        Request request = call.request();
+        ByteString prefix = request.getScan().getPrefix();
+        int limit = request.getScan().getLimit() > 0 ? request.getScan().getLimit() : DEFAULT_LIMIT;
+        int bytes = context.settings.getInt(Setting.BATCH_BYTES);
+        Function<Rows, Rows.Page> scan =
+                rows -> rows.scan(request.getKey(), prefix, range.last(), request.getTimestamp(), limit, bytes);
+        Consumer<Rows.Page> done = guard.apply(page -> {
+            if (!SafePoint.refuses(call, context.safePoint(), context)) {
+                call.reply(response(page, range, prefix).setAppliedIndex(applied));
+            }
+        });
+        if (prefix.size() > Keys.POSITION_BYTES) {
+            context.rows.read(scan, done);
+        } else {
+            context.rows.inBulk(scan, done);
+        }
+    }
+
+    void serve(Call call) {
+        context.count(Counter.SCANS);
+        tenure.confirm(() -> awaitLocks(call));
+    }
+
+    private void awaitLocks(Call call) {
+        Request request = call.request();
+        List<Cell> unsettled = new ArrayList<>();
+        for (Cell cell : cells.all()) {
+            if ((cell.outcomes != null || cell.blocks(request.getTimestamp()))
+                    && cell.key.startsWith(request.getScan().getPrefix())
+                    && Keys.ORDER.compare(cell.key, request.getKey()) >= 0) {
+                unsettled.add(cell);
+            }
+        }
+        if (unsettled.isEmpty()) {
+            read(call);
+            return;
+        }
+        int[] waiting = {unsettled.size()};
+        Runnable settled = () -> {
+            if (--waiting[0] == 0) {
+                tenure.afterWritten(() -> read(call));
+                context.rows.hurry();
+            }
+        };
+        for (Cell cell : unsettled) {
+            Runnable awaitApply = () -> cells.proposals.afterApplied(cell.lastBatch, settled);
+            if (cell.blocks(request.getTimestamp())) {
+                context.count(Counter.LOCK_WAITS);
+                cells.afterUnlock(cell, awaitApply);
+            } else {
+                awaitApply.run();
+            }
+        }
+    }
+
+    private void read(Call call) {
+        readPage(call, range, tenure.applied(), context, tenure::whileLasting);
+    }
+
+    private static Response.Builder response(Rows.Page page, Range range, ByteString prefix) {
+        Response.Builder response = Response.newBuilder();
+        for (Version version : page.versions()) {
+            response.addEntries(Response.Entry.newBuilder()
+                    .setKey(version.key())
+                    .setValue(Objects.requireNonNull(version.value())));
+        }
+        if (page.resume() != null) {
+            return response.setResume(page.resume());
+        }
+        ByteString nextBucket = Keys.startOf(range.last() + 1);
+        return range.last() != Range.ALL.last() && nextBucket.startsWith(prefix)
+                ? response.setResume(nextBucket)
+                : response;
+    }
+}

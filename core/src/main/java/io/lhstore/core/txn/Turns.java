@@ -1,0 +1,106 @@
+package io.lhstore.core.txn;
+
+import io.lhstore.core.runtime.Call;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.wire.Response.Code;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Advisory turns on contended keys, oldest ticket first. A transaction that takes its snapshot during its turn can't
+ * lose the key, so no round of a hot row is wasted. Turns live in the leader's memory, and no promise rests on them.
+ */
+final class Turns {
+    static final class Queue {
+        private final NavigableMap<Long, Call> waiting = new TreeMap<>();
+        private long holder;
+        private long grantedAt;
+    }
+
+    private final Context context;
+    private final Consumer<Cell> onIdle;
+    private final long turnMillis;
+    private final List<Cell> contended = new ArrayList<>();
+
+    Turns(Context context, Consumer<Cell> onIdle) {
+        this.context = context;
+        this.onIdle = onIdle;
+        turnMillis = context.settings.get(Setting.TURN_MILLIS);
+    }
+
+    void serve(Cell cell, Call call) {
+        long ticket = call.request().getTimestamp();
+        if (cell.turns == null) {
+            cell.turns = new Queue();
+            contended.add(cell);
+        }
+        Queue queue = cell.turns;
+        if (queue.holder == ticket) {
+            queue.holder = 0;
+        }
+        Call superseded = queue.waiting.remove(ticket);
+        if (superseded != null && superseded.request().getId() != call.request().getId()) {
+            superseded.reply(Code.RETRY);
+        }
+        if (call.request().getTurn().getRelease()) {
+            call.reply(Code.OK);
+        } else {
+            queue.waiting.put(ticket, call);
+            cell.wanted |= cell.lock != null;
+        }
+        grant(cell, queue);
+    }
+
+    /** Whether a prewrite with this ticket, or 0 for none, must give way. */
+    static boolean excludes(Cell cell, long ticket) {
+        return cell.turns != null && cell.turns.holder != 0 && cell.turns.holder != ticket;
+    }
+
+    static boolean isContended(Cell cell) {
+        return cell.turns != null && (cell.turns.holder != 0 || !cell.turns.waiting.isEmpty());
+    }
+
+    /** A turn is granted only on an unlocked key, so the lock that went was the holder's, if there is one. */
+    void unlocked(Cell cell) {
+        if (cell.turns != null) {
+            cell.turns.holder = 0;
+            grant(cell, cell.turns);
+        }
+    }
+
+    void tick() {
+        contended.removeIf(this::expire);
+    }
+
+    /** Returns true if the key is contended no more. */
+    private boolean expire(Cell cell) {
+        Queue queue = cell.turns;
+        if (queue != null && queue.holder != 0 && cell.lock == null && context.now() - queue.grantedAt > turnMillis) {
+            context.count(Counter.TURNS_EXPIRED);
+            unlocked(cell);
+        }
+        if (isContended(cell)) {
+            return false;
+        }
+        cell.turns = null;
+        onIdle.accept(cell);
+        return true;
+    }
+
+    private void grant(Cell cell, Queue queue) {
+        while (queue.holder == 0 && cell.lock == null && !queue.waiting.isEmpty()) {
+            Call next = queue.waiting.pollFirstEntry().getValue();
+            if (!next.isAnswered()) {
+                queue.holder = next.request().getTimestamp();
+                queue.grantedAt = context.now();
+                context.count(Counter.TURNS);
+                next.reply(Code.OK);
+            }
+        }
+    }
+}
