@@ -1,0 +1,206 @@
+package io.lhstore.server;
+
+import io.lhstore.client.net.Address;
+import io.lhstore.client.net.Tls;
+import io.lhstore.core.node.MisconfiguredException;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.server.net.NetworkConfig;
+import io.lhstore.server.net.Role;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+/** {@code lhstore node}. No option is marked as required, since that would bind its subcommands too. */
+@Command(
+        name = "node",
+        sortOptions = false,
+        description = "Run one server in the foreground.",
+        footerHeading = "%nExample:%n",
+        footer = "  lhstore node --data /var/lib/lhstore --listen 10.0.0.1:7400 \\%n"
+                + "    --join 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400 --tls certs/node")
+public final class NodeCommand implements Callable<Integer> {
+    @Option(names = "--data", paramLabel = "DIR", description = "The node's own folder. Required.")
+    private @Nullable Path data;
+
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST:PORT",
+            description = "For clients, peers and HTTP. Default: 127.0.0.1:7400.")
+    private String listen = "127.0.0.1:7400";
+
+    @Option(
+            names = "--advertise",
+            paramLabel = "HOST:PORT",
+            description = "How others reach this node, and its identity. Default: --listen.")
+    private @Nullable String advertise;
+
+    @Option(names = "--join", paramLabel = "ADDRESSES", description = "Some nodes of the cluster, with commas.")
+    private @Nullable String join;
+
+    @Option(
+            names = "--machine",
+            paramLabel = "NAME",
+            description = "Replicas go to different machines. Default: the advertised host.")
+    private @Nullable String machine;
+
+    @Option(names = "--zone", paramLabel = "NAME", description = "Replicas go to different zones, where possible.")
+    private String zone = "";
+
+    @Option(
+            names = "--role",
+            paramLabel = "ROLE",
+            description = "any (the default), control (no buckets) or relay (only combines timestamp requests).")
+    private String role = "any";
+
+    @Option(names = "--tls", paramLabel = "DIR", description = "The node folder from `lhstore certs`.")
+    private @Nullable Path tlsFolder;
+
+    @Option(names = "--insecure", description = "Listen beyond loopback without TLS: anybody can do anything.")
+    private boolean insecure;
+
+    @Option(
+            names = "--memory",
+            paramLabel = "SIZE",
+            converter = Sizes.class,
+            description = "For the whole process, from 512MiB. Default: a quarter of the machine's, up to 8GiB.")
+    private @Nullable Long memory;
+
+    @Option(names = "--max-connections", paramLabel = "N", description = "Default: 20000.")
+    private int maxConnections = 20_000;
+
+    @Option(
+            names = "--trust-disk",
+            description = "Treat the disk as current at every start. An old copy of it can then lose data.")
+    private boolean trustDisk;
+
+    @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Change a setting, such as election-millis=900.")
+    private Map<String, String> settings = new LinkedHashMap<>();
+
+    /** For the launcher: nodes of a test or a demo must not outlive it, however it ends. */
+    @Option(names = "--end-with", hidden = true)
+    private @Nullable Long owner;
+
+    /** What the launcher runs, so that it needs no other module. */
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new NodeCommand()).execute(arguments));
+    }
+
+    /** Returns only for bad options. A running node ends its process. */
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // Halting cannot fail.
+    public Integer call() {
+        NodeConfig config;
+        try {
+            config = config();
+        } catch (IllegalArgumentException | CommandLine.TypeConversionException e) {
+            return refuse(e);
+        }
+        if (owner != null) {
+            ProcessHandle.of(owner).ifPresentOrElse(process -> process.onExit().thenRun(() -> halt(0)), () -> halt(0));
+        }
+        try {
+            NodeServer.run(config);
+        } catch (MisconfiguredException e) {
+            halt(refuse(e));
+        } catch (Throwable failure) {
+            LoggerFactory.getLogger(NodeCommand.class).error("the node stops: {}", failure.toString(), failure);
+        }
+        halt(ExitCode.SOFTWARE);
+        return ExitCode.SOFTWARE;
+    }
+
+    /** Everything acknowledged is on the disk already, and tidying up could hang on a disk that has failed. */
+    private static void halt(int code) {
+        Runtime.getRuntime().halt(code);
+    }
+
+    private static int refuse(RuntimeException cause) {
+        System.err.println("lhstore: " + cause.getMessage());
+        return ExitCode.USAGE;
+    }
+
+    NodeConfig config() {
+        if (data == null) {
+            throw new IllegalArgumentException("a node needs --data DIR");
+        }
+        MemoryBudget budget = memory == null ? MemoryBudget.shareOfMachine(1) : new MemoryBudget(memory);
+        NetworkConfig network = network(budget);
+        Member self = Member.newBuilder()
+                .setAddress(network.advertise().toString())
+                .setMachine(
+                        Objects.requireNonNullElse(machine, network.advertise().host()))
+                .setZone(zone)
+                .setRole(named("role", role, Member.Role.ANY, Member.Role.CONTROL, Member.Role.RELAY))
+                .build();
+        List<String> seeds = join == null
+                ? List.of()
+                : Address.parseList(join).stream().map(Address::toString).toList();
+        return new NodeConfig(data, self, seeds, settings(budget), budget, network, tlsFolder);
+    }
+
+    private NetworkConfig network(MemoryBudget budget) {
+        Address local = Address.parse(listen);
+        InetSocketAddress socket = local.resolve();
+        if (socket.isUnresolved()) {
+            throw new IllegalArgumentException("cannot listen on " + local + ": unknown host");
+        }
+        if (tlsFolder == null && !insecure && !socket.getAddress().isLoopbackAddress()) {
+            throw new IllegalArgumentException("refusing to listen on " + local
+                    + " without TLS: give --tls DIR (see `lhstore certs`), or --insecure on a network that you trust");
+        }
+        if (advertise == null && socket.getAddress().isAnyLocalAddress()) {
+            throw new IllegalArgumentException("others cannot reach " + local + ": give --advertise HOST:PORT");
+        }
+        if (maxConnections < 1) {
+            throw new IllegalArgumentException("--max-connections must be at least 1");
+        }
+        Tls tls = tlsFolder == null ? null : Tls.load(tlsFolder);
+        if (tls != null && !tls.certificate().getSubjectX500Principal().equals(Role.NODE.subject())) {
+            throw new IllegalArgumentException(tlsFolder + " does not hold a node's certificate");
+        }
+        if (tls != null && tls.certificate().getNotAfter().toInstant().isBefore(Instant.now())) {
+            throw new IllegalArgumentException("the certificate in " + tlsFolder + " has expired");
+        }
+        Address known = advertise == null ? local : Address.parse(advertise);
+        return new NetworkConfig(local, known, tls, maxConnections, budget.networkBytes());
+    }
+
+    private Settings settings(MemoryBudget budget) {
+        Settings result = budget.settings();
+        for (Map.Entry<String, String> given : settings.entrySet()) {
+            Setting setting = named("setting", given.getKey(), Setting.values());
+            result = result.with(setting, new Sizes().convert(given.getValue()));
+        }
+        return trustDisk ? result.with(Setting.TRUST_DISK, 1) : result;
+    }
+
+    @SafeVarargs
+    private static <E extends Enum<E>> E named(String what, String name, E... choices) {
+        List<String> names =
+                Arrays.stream(choices).map(choice -> spelled(choice.name())).toList();
+        int found = names.indexOf(spelled(name));
+        if (found < 0) {
+            throw new IllegalArgumentException("unknown " + what + " '" + name + "': use " + String.join(", ", names));
+        }
+        return choices[found];
+    }
+
+    private static String spelled(String name) {
+        return name.toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

@@ -1,0 +1,167 @@
+package io.lhstore.server;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** One node of a local cluster, known only by its folder, so that any later command can find it. Needs Linux. */
+final class NodeProcess {
+    private static final Duration START_PATIENCE = Duration.ofMinutes(5);
+    private static final Duration EXIT_PATIENCE = Duration.ofMinutes(1);
+
+    /**
+     * How a node is started, every time.
+     *
+     * @param cpus for {@code taskset}, or empty
+     */
+    record Launch(
+            String listen,
+            String advertise,
+            long memory,
+            List<String> arguments,
+            List<String> jvmOptions,
+            String cpus) {}
+
+    private final Path folder;
+
+    NodeProcess(Path folder) {
+        this.folder = folder;
+    }
+
+    Path data() {
+        return folder.resolve("data");
+    }
+
+    Path log() {
+        return folder.resolve("log");
+    }
+
+    /** Empty if the node is not running. An old id may belong to another program by now, so its arguments count too. */
+    Optional<ProcessHandle> running() {
+        return recorded()
+                .filter(process -> read(proc(process).resolve("cmdline")).contains("\0" + data() + "\0"));
+    }
+
+    /** Returns at once, with the wait until the node listens. */
+    Runnable start(Launch launch, List<String> moreArguments) {
+        recorded()
+                .filter(process -> read(proc(process).resolve("cmdline")).isEmpty())
+                .ifPresent(this::awaitExit);
+        // In a session of its own, a node outlives the terminal that started it.
+        List<String> command = new ArrayList<>(List.of("setsid"));
+        if (!launch.cpus().isEmpty()) {
+            command.addAll(List.of("taskset", "--cpu-list", launch.cpus()));
+        }
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(NodeJvm.options(new MemoryBudget(launch.memory()), launch.jvmOptions()));
+        command.addAll(launch.jvmOptions());
+        command.addAll(List.of(NodeCommand.class.getName(), "--data", data().toString()));
+        command.addAll(List.of("--listen", launch.listen(), "--advertise", launch.advertise()));
+        command.addAll(List.of("--memory", Long.toString(launch.memory())));
+        if (!launch.arguments().contains("--machine")) {
+            command.addAll(List.of("--machine", folder.getFileName().toString()));
+        }
+        command.addAll(moreArguments);
+        command.addAll(launch.arguments());
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .redirectInput(Redirect.from(Path.of("/dev/null").toFile()))
+                .redirectOutput(Redirect.appendTo(log().toFile()))
+                .redirectErrorStream(true);
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        builder.environment().putAll(NodeJvm.ENVIRONMENT);
+        try {
+            Files.createDirectories(folder);
+            int earlier = read(log()).length();
+            Process process = builder.start();
+            Files.writeString(folder.resolve("pid"), process.pid() + "\n");
+            return () -> awaitListening(process, earlier);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void awaitListening(Process process, int earlierLog) {
+        BooleanSupplier listens = () -> read(log()).indexOf(NodeServer.LISTENING, earlierLog) >= 0;
+        await("start", START_PATIENCE, () -> !process.isAlive() || listens.getAsBoolean());
+        if (!listens.getAsBoolean()) {
+            String cause = read(log())
+                    .substring(earlierLog)
+                    .lines()
+                    .filter(line -> line.startsWith("lhstore: ") || line.contains(" ERROR "))
+                    .findFirst()
+                    .map(line -> line.replaceFirst("^lhstore: ", ""))
+                    .orElse("see " + log());
+            throw new IllegalStateException(folder.getFileName() + " did not start: " + cause);
+        }
+    }
+
+    /** {@code kill -9}, which is also the ordinary way to stop a node. Returns once its port and folder are free. */
+    void kill() {
+        running().ifPresent(process -> {
+            process.destroyForcibly();
+            awaitExit(process);
+        });
+    }
+
+    void signal(String name) {
+        long pid = running()
+                .orElseThrow(() -> new IllegalStateException(folder.getFileName() + " is not running"))
+                .pid();
+        try {
+            new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid)
+                    .start()
+                    .onExit()
+                    .join();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A zombie that nobody collects counts as gone, but only once its last other thread has let go of its files. */
+    private void awaitExit(ProcessHandle process) {
+        await("stop", EXIT_PATIENCE, () -> {
+            String status = read(proc(process).resolve("status"));
+            return status.isEmpty() || (status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
+        });
+    }
+
+    private Optional<ProcessHandle> recorded() {
+        return Stream.of(read(folder.resolve("pid")).strip())
+                .filter(pid -> pid.matches("[0-9]{1,9}"))
+                .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)).stream())
+                .findFirst();
+    }
+
+    private void await(String verb, Duration patience, BooleanSupplier done) {
+        long deadline = System.nanoTime() + patience.toNanos();
+        while (!done.getAsBoolean()) {
+            if (System.nanoTime() - deadline > 0) {
+                throw new IllegalStateException(folder.getFileName() + " did not " + verb + " in time: see " + log());
+            }
+            LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+        }
+    }
+
+    private static Path proc(ProcessHandle process) {
+        return Path.of("/proc", Long.toString(process.pid()));
+    }
+
+    /** Empty if the file is gone, as those of a process are at any moment. */
+    private static String read(Path file) {
+        try {
+            return new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            return "";
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package io.lhstore.server;
+
+import io.lhstore.client.Store;
+import io.lhstore.core.io.DamagedException;
+import io.lhstore.core.io.Environment;
+import io.lhstore.core.node.MisconfiguredException;
+import io.lhstore.core.node.Node;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.server.loop.NodeLoop;
+import io.lhstore.server.loop.ThreadWorkers;
+import io.lhstore.server.monitor.Metrics;
+import io.lhstore.server.monitor.Monitor;
+import io.lhstore.server.monitor.Readings;
+import io.lhstore.server.net.NettyNetwork;
+import io.lhstore.storage.DataFolder;
+import io.netty.channel.ChannelFuture;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Joins a node to a real disk, network and clock, for one boot. */
+final class NodeServer {
+    /** The launcher waits for this in the log. */
+    static final String LISTENING = "listening on";
+
+    private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
+
+    private final NodeConfig config;
+    private final DataFolder folder;
+    private final Metrics metrics = new Metrics();
+    private final NodeLoop loop = new NodeLoop();
+    private final ThreadWorkers workers;
+    private final NettyNetwork network;
+
+    private NodeServer(NodeConfig config, DataFolder folder) {
+        this.config = config;
+        this.folder = folder;
+        this.workers = new ThreadWorkers(loop, config.memory().readThreads(), metrics::workTook);
+        this.network = new NettyNetwork(loop, config.network(), metrics::requestTook);
+    }
+
+    /** Serves until something fails, and throws that. Damaged data is set aside, and the node boots again. */
+    static void run(NodeConfig config) throws IOException {
+        while (true) {
+            try {
+                new NodeServer(config, open(config)).serve();
+            } catch (DamagedException damage) {
+                LOG.warn(
+                        "the data is damaged ({}): moved it to {}, and starting again as an empty disk",
+                        damage.getMessage(),
+                        DataFolder.setAside(config.data()));
+            }
+        }
+    }
+
+    private static DataFolder open(NodeConfig config) {
+        try {
+            return DataFolder.open(config.data(), config.memory().storageBytes());
+        } catch (IOException e) {
+            throw new MisconfiguredException(e.getClass() == IOException.class ? "" + e.getMessage() : e.toString());
+        }
+    }
+
+    private void serve() {
+        CompletableFuture<Monitor> monitor = new CompletableFuture<>();
+        loop.execute(() -> loop.guard(() -> monitor.complete(boot())));
+        try {
+            loop.stopped().join();
+        } catch (CompletionException stop) {
+            if (!(stop.getCause() instanceof RuntimeException failure)) {
+                throw stop;
+            }
+            // Any other failure ends the process, without waiting for a disk that may hang.
+            if (failure instanceof DamagedException) {
+                loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+                monitor.thenAccept(Monitor::close).getNow(null);
+                folder.close();
+                workers.close();
+            }
+            throw failure;
+        }
+    }
+
+    /** The port opens only after the replay, so that clients turn to other nodes meanwhile. */
+    @SuppressWarnings("FutureReturnValueIgnored") // Ticks run until the loop ends, and their failures stop the node.
+    private Monitor boot() {
+        Settings settings = folder.wasEmpty() ? config.settings().with(Setting.TRUST_DISK, 0) : config.settings();
+        SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+        Node node = new Node(
+                config.self(),
+                config.seeds(),
+                settings,
+                new Environment(network, workers, folder.log(), folder.rows(), random));
+        loop.endTurnsWith(
+                () -> {
+                    node.flush();
+                    network.flush();
+                },
+                metrics::turnTook);
+        long origin = System.nanoTime();
+        Runnable tick = () -> node.tick((System.nanoTime() - origin) / 1_000_000, System.currentTimeMillis());
+        tick.run();
+        long period = settings.get(Setting.TICK_MILLIS);
+        loop.scheduleWithFixedDelay(() -> loop.guard(tick), period, period, TimeUnit.MILLISECONDS);
+
+        Monitor monitor = new Monitor(
+                metrics,
+                () -> read(node),
+                this::connectClient,
+                config.network().listen().resolve());
+        ChannelFuture bound = network.listen((frame, connection) -> node.receive(connection, frame), monitor::serve);
+        bound.addListener(result -> loop.guard(() -> {
+            if (!result.isSuccess()) {
+                throw new MisconfiguredException(
+                        "cannot listen on " + config.network().listen() + ": "
+                                + String.valueOf(result.cause().getMessage()).replaceFirst(".*: ", ""));
+            }
+            LOG.info(
+                    "{} {} {} TLS, with {} MiB of memory and the data in {}",
+                    LISTENING,
+                    config.network().listen(),
+                    config.tlsFolder() == null ? "without" : "with",
+                    config.memory().bytes() >> 20,
+                    config.data());
+        }));
+        return monitor;
+    }
+
+    /** From any thread but the loop's. */
+    private Readings read(Node node) {
+        Map<String, Long> figures = new TreeMap<>();
+        CompletableFuture<Readings> readings = new CompletableFuture<>();
+        loop.execute(() -> loop.guard(() -> {
+            figures.putAll(network.metrics());
+            readings.complete(new Readings(node.inspect(Request.Inspect.getDefaultInstance()), figures));
+        }));
+        Readings result = readings.orTimeout(10, TimeUnit.SECONDS).join();
+        figures.putAll(folder.metrics());
+        if (config.network().tls() != null) {
+            Instant expiry = config.network().tls().certificate().getNotAfter().toInstant();
+            figures.put("certificate_expiry_seconds", expiry.getEpochSecond());
+        }
+        return result;
+    }
+
+    private Store connectClient() {
+        Store.Builder builder =
+                Store.builder().addresses(config.self().getAddress()).timeout(Monitor.PATIENCE);
+        return (config.tlsFolder() == null ? builder : builder.tls(config.tlsFolder())).connect();
+    }
+}

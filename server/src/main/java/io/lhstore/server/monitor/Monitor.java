@@ -1,0 +1,137 @@
+package io.lhstore.server.monitor;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.FORBIDDEN;
+import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
+import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.lhstore.client.Store;
+import io.lhstore.server.monitor.HttpExchange.Answer;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+
+/** A node's HTTP pages. They are made on threads of their own, and a slow console never holds up a health check. */
+public final class Monitor implements AutoCloseable {
+    /** How long the console waits for the cluster. */
+    public static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    private static final int IDLE_SECONDS = 30;
+    private static final int WAITING_PAGES = 64;
+    private static final Pattern LOOPBACK_HOST = Pattern.compile("(localhost|127[.0-9]+|\\[::1])(:[0-9]+)?");
+
+    private final Metrics metrics;
+    private final Supplier<Readings> readings;
+    private final Console console;
+    private final InetSocketAddress listen;
+    private final ExecutorService ownPages = thread("lhstore-http");
+    private final ExecutorService clusterPages = thread("lhstore-console");
+
+    public Monitor(Metrics metrics, Supplier<Readings> readings, Supplier<Store> client, InetSocketAddress listen) {
+        this.metrics = metrics;
+        this.readings = readings;
+        this.console = new Console(metrics, client);
+        this.listen = listen;
+    }
+
+    /** Takes over a connection. */
+    public void serve(ChannelPipeline pipeline) {
+        boolean tls = pipeline.get(SslHandler.class) != null;
+        pipeline.addLast(
+                new ReadTimeoutHandler(IDLE_SECONDS),
+                new HttpServerCodec(),
+                new HttpExchange(request -> tls || isMeantForUs(request)
+                        ? page(new QueryStringDecoder(request.uri()).path())
+                        : completedFuture(Answer.text(FORBIDDEN, "use this node's loopback address"))));
+    }
+
+    /** A web page could otherwise read a loopback node's keys, by pointing its own host name at 127.0.0.1. */
+    private boolean isMeantForUs(HttpRequest request) {
+        String host = request.headers().get(HttpHeaderNames.HOST, "localhost");
+        return !listen.getAddress().isLoopbackAddress()
+                || LOOPBACK_HOST.matcher(host).matches()
+                || host.equals(listen.getHostString() + ":" + listen.getPort());
+    }
+
+    private CompletableFuture<Answer> page(String path) {
+        return switch (path) {
+            case "/health" -> CompletableFuture.supplyAsync(this::health, ownPages);
+            case "/metrics" -> CompletableFuture.supplyAsync(this::metrics, ownPages);
+            case "/" -> resource("console.html", "text/html");
+            case "/console.css" -> resource("console.css", "text/css");
+            case "/console.js" -> resource("console.js", "text/javascript");
+            case "/console.json" ->
+                CompletableFuture.supplyAsync(() -> new Answer(OK, "application/json", console.json()), clusterPages);
+            default -> completedFuture(Answer.text(NOT_FOUND, "the pages here are /, /health and /metrics"));
+        };
+    }
+
+    private Answer health() {
+        List<String> problems = readings.get().problems();
+        return problems.isEmpty()
+                ? Answer.text(OK, "ok")
+                : Answer.text(SERVICE_UNAVAILABLE, String.join("\n", problems));
+    }
+
+    private Answer metrics() {
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        try {
+            PrometheusTextFormatWriter.create().write(text, metrics.snapshot(readings.get()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new Answer(OK, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+    }
+
+    private CompletableFuture<Answer> resource(String name, String type) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try (InputStream in = Objects.requireNonNull(Monitor.class.getResourceAsStream(name), name)) {
+                        return new Answer(OK, type + "; charset=utf-8", in.readAllBytes());
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                },
+                ownPages);
+    }
+
+    /** It exists only while there is work. When its queue is full, the connection is closed. */
+    private static ExecutorService thread(String name) {
+        return new ThreadPoolExecutor(
+                0,
+                1,
+                IDLE_SECONDS,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(WAITING_PAGES),
+                new DefaultThreadFactory(name, true));
+    }
+
+    @Override
+    public void close() {
+        ownPages.shutdown();
+        clusterPages.shutdown();
+        console.close();
+    }
+}
