@@ -1,14 +1,127 @@
 package io.lhstore.cli;
 
+import io.lhstore.bench.BenchCommand;
+import io.lhstore.cli.demo.DemoCommand;
+import io.lhstore.server.NodeCommand;
+import java.util.Objects;
+import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+import picocli.CommandLine.UnmatchedArgumentException;
 
-/** The entry point. */
-@Command(name = "lhstore", mixinStandardHelpOptions = true)
+/** The entry point: the list of commands, and the one place where a failure becomes a line and an exit code. */
+@Command(
+        name = "lhstore",
+        description = "A sharded, replicated key-value store with snapshot transactions.",
+        footer = {
+            "  lhstore demo",
+            "  lhstore cluster up --dir /tmp/lh",
+            "  lhstore put greeting hello && lhstore get greeting",
+            "  lhstore help txn",
+            "",
+            "Exit codes: 0 done, 1 not found or a check failed, 2 bad usage or input, 3 unavailable or conflict, 4"
+                    + " outcome unknown."
+        },
+        subcommands = {
+            DemoCommand.class,
+            ClusterCommand.class,
+            NodeCommand.class,
+            AdminCommands.Init.class,
+            KeyCommands.Get.class,
+            KeyCommands.Put.class,
+            KeyCommands.Delete.class,
+            ListingCommand.Row.class,
+            ListingCommand.Scan.class,
+            TxnCommand.class,
+            KeyCommands.Outcome.class,
+            StatusCommand.class,
+            AdminCommands.Locate.class,
+            AdminCommands.Locks.class,
+            AdminCommands.Verify.class,
+            BulkCommands.Export.class,
+            BulkCommands.Import.class,
+            BulkCommands.Save.class,
+            BulkCommands.Restore.class,
+            CertsCommand.class,
+            BenchCommand.class,
+            Main.Completion.class,
+            HelpCommand.class
+        })
 public final class Main {
+    @Option(
+            names = {"-V", "--version"},
+            versionHelp = true,
+            description = "Show the version.")
+    boolean version;
+
     private Main() {}
 
     public static void main(String[] args) {
-        System.exit(new CommandLine(new Main()).execute(args));
+        System.exit(commandLine().execute(args));
+    }
+
+    static CommandLine commandLine() {
+        CommandLine program = new CommandLine(new Main());
+        program.getCommandSpec().version("lhstore " + Main.class.getPackage().getImplementationVersion());
+        Objects.requireNonNull(program.getSubcommands().get("node"))
+                .addSubcommand(new AdminCommands.Drain())
+                .addSubcommand(new AdminCommands.Remove())
+                .addSubcommand(new AdminCommands.Trust());
+        styleHelp(program);
+        // A key may start with @, and must not be taken for a file of arguments.
+        return program.setExpandAtFiles(false)
+                .setParameterExceptionHandler((failure, _) -> badUsage(failure))
+                .setExecutionExceptionHandler(
+                        (failure, _, _) -> Exit.of(failure).report());
+    }
+
+    private static void styleHelp(CommandLine command) {
+        CommandSpec spec = command.getCommandSpec();
+        if (spec.findOption("--help") == null) {
+            spec.addOption(OptionSpec.builder("-h", "--help")
+                    .usageHelp(true)
+                    .description("Show this help.")
+                    .build());
+        }
+        var usage = spec.usageMessage().width(100).sortOptions(false).abbreviateSynopsis(true);
+        if (usage.footer().length > 0) {
+            usage.footerHeading("%nExamples:%n");
+        }
+        command.getSubcommands().values().forEach(Main::styleHelp);
+    }
+
+    private static int badUsage(ParameterException failure) {
+        CommandLine command = failure.getCommandLine();
+        if (command.getParent() == null
+                && command.getParseResult().originalArgs().isEmpty()) {
+            command.usage(System.err);
+            return Exit.BAD_INPUT;
+        }
+        String guess = failure instanceof UnmatchedArgumentException unmatched
+                        && !unmatched.getSuggestions().isEmpty()
+                ? "; did you mean " + unmatched.getSuggestions().getFirst() + "?"
+                : "";
+        String name = command.getCommandSpec().qualifiedName();
+        return new Exit(Exit.BAD_INPUT, failure.getMessage() + guess + " (see " + name + " --help)").report();
+    }
+
+    @Command(
+            name = "completion",
+            description = "Print a completion script for bash or zsh.",
+            footer = "  source <(lhstore completion)")
+    static final class Completion implements Runnable {
+        @Spec
+        CommandSpec spec = CommandSpec.create();
+
+        @Override
+        public void run() {
+            System.out.print(AutoComplete.bash("lhstore", spec.root().commandLine()));
+        }
     }
 }

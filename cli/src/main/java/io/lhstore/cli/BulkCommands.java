@@ -1,0 +1,169 @@
+package io.lhstore.cli;
+
+import io.lhstore.bench.ClusterOptions;
+import io.lhstore.cli.bulk.Backup;
+import io.lhstore.cli.bulk.Durable;
+import io.lhstore.cli.bulk.JsonLines;
+import io.lhstore.cli.bulk.Progress;
+import io.lhstore.cli.text.BadInputException;
+import io.lhstore.client.Entry;
+import io.lhstore.client.Snapshot;
+import io.lhstore.client.Store;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that move all the data in or out. They report on standard error, apart from the data. */
+final class BulkCommands {
+    private static final Path STANDARD_STREAM = Path.of("-");
+
+    private BulkCommands() {}
+
+    static InputStream open(Path file) throws IOException {
+        if (Files.isDirectory(file)) {
+            throw new BadInputException(file + " is a folder, not a file");
+        }
+        return file.equals(STANDARD_STREAM) ? System.in : Files.newInputStream(file);
+    }
+
+    @Command(
+            name = "export",
+            description = "Write every key at one snapshot as JSON Lines.",
+            footer = {"  lhstore export pages.jsonl", "  lhstore export - | gzip > pages.jsonl.gz"})
+    static final class Export implements Callable<Integer> {
+        @Parameters(paramLabel = "FILE", description = "Replaced only once the export is whole; - for standard output.")
+        Path file = STANDARD_STREAM;
+
+        @Mixin
+        final SnapshotOptions source = new SnapshotOptions();
+
+        @Override
+        public Integer call() throws IOException {
+            try (Store store = source.connect();
+                    Snapshot snapshot = source.open(store)) {
+                Progress progress = new Progress(System.err, "exported");
+                if (file.equals(STANDARD_STREAM)) {
+                    JsonLines.export(snapshot, new Stdout(), progress);
+                } else if (Files.isRegularFile(file) || Files.notExists(file)) {
+                    Durable.write(
+                            Files.exists(file) ? file.toRealPath() : file,
+                            out -> JsonLines.export(snapshot, out, progress));
+                } else {
+                    // A pipe or a device must be written to, not replaced.
+                    try (OutputStream out = Files.newOutputStream(file)) {
+                        JsonLines.export(snapshot, out, progress);
+                    }
+                }
+                System.err.println(progress + ", as of timestamp " + snapshot.timestamp());
+                return Exit.DONE;
+            }
+        }
+    }
+
+    @Command(
+            name = "import",
+            description = {
+                "Write the keys of a JSON Lines file, in many transactions.",
+                "",
+                "Each line is {\"row\":\"...\",\"column\":\"...\",\"value\":\"...\"}, and the column is optional. For"
+                        + " other bytes than text use rowBase64, columnBase64 or valueBase64."
+            },
+            footer = {"  lhstore import pages.jsonl", "  zcat pages.jsonl.gz | lhstore import -"})
+    static final class Import implements Callable<Integer> {
+        @Parameters(paramLabel = "FILE", description = "The file, or - for standard input.")
+        Path file = STANDARD_STREAM;
+
+        @Mixin
+        final ClusterOptions cluster = new ClusterOptions();
+
+        @Override
+        public Integer call() throws IOException {
+            try (InputStream in = open(file);
+                    Store store = cluster.connect()) {
+                Progress progress = new Progress(System.err, "imported");
+                JsonLines.load(in, store, progress);
+                System.err.println(progress);
+                return Exit.DONE;
+            }
+        }
+    }
+
+    @Command(
+            name = "backup",
+            description = "Copy every key at one snapshot, with checksums, while writes go on.",
+            footer = "  lhstore backup /backups/$(date +%%F)")
+    static final class Save implements Callable<Integer> {
+        @Parameters(paramLabel = "DIR", description = "A new or empty folder.")
+        Path folder = Path.of("");
+
+        @Mixin
+        final SnapshotOptions source = new SnapshotOptions();
+
+        @Override
+        public Integer call() throws IOException {
+            try (Store store = source.connect();
+                    Snapshot snapshot = source.open(store)) {
+                Progress progress = new Progress(System.err, "backed up");
+                Backup.write(snapshot, folder, progress);
+                System.err.println(progress + ", as of timestamp " + snapshot.timestamp());
+                return Exit.DONE;
+            }
+        }
+    }
+
+    @Command(
+            name = "restore",
+            description = "Check a backup, and load it into an empty cluster of any size.",
+            footer = {"  lhstore restore /backups/monday", "  lhstore restore /backups/monday --check"})
+    static final class Restore implements Callable<Integer> {
+        @Parameters(paramLabel = "DIR", description = "A folder that backup wrote.")
+        Path folder = Path.of("");
+
+        @Option(names = "--check", description = "Only check the backup. Needs no cluster.")
+        boolean onlyCheck;
+
+        @Option(names = "--resume", description = "Finish a restore that was interrupted: write over what is there.")
+        boolean resume;
+
+        @Mixin
+        final ClusterOptions cluster = new ClusterOptions();
+
+        @Override
+        public Integer call() throws IOException {
+            Backup backup = Backup.verified(folder);
+            System.err.printf("the backup is whole: %,d keys as of timestamp %d%n", backup.keys(), backup.timestamp());
+            if (onlyCheck) {
+                return Exit.DONE;
+            }
+            try (Store store = cluster.connect()) {
+                if (!resume) {
+                    requireEmpty(store);
+                }
+                // Applications may have stored timestamps, so the new cluster must not issue those again.
+                store.admin().advanceOracle(backup.timestamp());
+                Progress progress = new Progress(System.err, "restored");
+                backup.restore(store, progress);
+                System.err.println(progress);
+                return Exit.DONE;
+            }
+        }
+
+        private static void requireEmpty(Store store) {
+            try (Snapshot snapshot = store.snapshot();
+                    Stream<Entry> entries = snapshot.scan()) {
+                if (entries.findAny().isPresent()) {
+                    throw new BadInputException(
+                            "the cluster is not empty, so nothing was restored (to finish an interrupted restore, add --resume)");
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package io.lhstore.cli;
+
+import io.lhstore.bench.ClusterOptions;
+import io.lhstore.client.admin.Admin;
+import io.lhstore.server.Sizes;
+import java.time.Duration;
+import picocli.CommandLine.Option;
+
+/** What is fixed when a cluster is created. */
+final class FileOptions {
+    @Option(names = "--replicas", paramLabel = "N", description = "Copies of each bucket. Default: 3.")
+    int replicas = 3;
+
+    @Option(names = "--buckets", paramLabel = "N", description = "Buckets to start with. Default: a few for each node.")
+    int buckets;
+
+    @Option(
+            names = "--bucket-size",
+            paramLabel = "SIZE",
+            converter = Sizes.class,
+            description = "The file splits as its buckets near this size. Default: 256MiB.")
+    long bucketBytes = 256L << 20;
+
+    @Option(
+            names = "--retention",
+            paramLabel = "TIME",
+            converter = ClusterOptions.Durations.class,
+            description = "How far back --at and snapshotAt can read. Default: 60s.")
+    Duration retention = Admin.DEFAULT_RETENTION;
+}

@@ -1,0 +1,26 @@
+package io.lhstore.cli;
+
+import io.lhstore.bench.ClusterOptions;
+import io.lhstore.client.Snapshot;
+import io.lhstore.client.Store;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Which cluster to read, and as of when. */
+final class SnapshotOptions {
+    @Mixin
+    final ClusterOptions cluster = new ClusterOptions();
+
+    @Option(names = "--at", paramLabel = "TS", description = "Read what committed below this timestamp. Default: now.")
+    @Nullable
+    Long at;
+
+    Store connect() {
+        return cluster.connect();
+    }
+
+    Snapshot open(Store store) {
+        return at == null ? store.snapshot() : store.snapshotAt(at);
+    }
+}

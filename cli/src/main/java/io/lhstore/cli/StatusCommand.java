@@ -1,0 +1,99 @@
+package io.lhstore.cli;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.lhstore.client.admin.Admin;
+import io.lhstore.client.admin.Status;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code lhstore status}. */
+@Command(
+        name = "status",
+        description = "Show the cluster's health, its file and its nodes, and what to do about any trouble.",
+        footer = {
+            "  lhstore status",
+            "  lhstore status --check > /dev/null || alert",
+            "  lhstore status --json | jq .nodes"
+        })
+final class StatusCommand extends AdminCommand {
+    private static final int SCREEN_NODES = 24;
+
+    @Option(names = "--json", description = "Print everything, as JSON.")
+    boolean json;
+
+    @Option(names = "--check", description = "Exit 1 unless the cluster is healthy.")
+    boolean check;
+
+    @Override
+    int run(Admin admin) throws IOException {
+        Status status = admin.status();
+        if (json) {
+            System.out.println(
+                    new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(status));
+        } else {
+            printSummary(status);
+            printNodes(status.nodes());
+            status.problems().forEach(problem -> System.out.println("\n! " + problem));
+        }
+        return check && !status.healthy() ? Exit.CHECK_FAILED : Exit.DONE;
+    }
+
+    private static void printSummary(Status status) {
+        System.out.printf(
+                """
+                health    %s
+                may fail  %d more %s without loss of service
+                file      %,d buckets: level %d, split pointer %,d
+                replicas  %d of each bucket; %,d under-replicated, %,d without a leader, %,d moving
+                locks     %,d
+                forwards  %,d once, %,d twice, %,d refused for needing a third
+
+                """,
+                status.healthy() ? "healthy" : "NOT HEALTHY",
+                status.mayFail(),
+                status.mayFail() == 1 ? "node" : "nodes",
+                status.buckets(),
+                status.level(),
+                status.splitPointer(),
+                status.replicas(),
+                status.underReplicated(),
+                status.leaderless(),
+                status.moving(),
+                status.locks(),
+                status.forwards().one(),
+                status.forwards().two(),
+                status.forwards().refusedThird());
+    }
+
+    /** A large cluster still gets one screen: the nodes in trouble, and then the first others. */
+    private static void printNodes(List<Status.Node> nodes) {
+        Table table = new Table("ID", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "DATA", "MACHINE", "ZONE");
+        nodes.stream()
+                .sorted(Comparator.comparing(node -> state(node).equals("up")))
+                .limit(SCREEN_NODES)
+                .sorted(Comparator.comparingInt(Status.Node::id))
+                .forEach(node -> table.add(
+                        node.id(),
+                        node.address(),
+                        state(node),
+                        node.replicas(),
+                        node.leaders(),
+                        "%,.1f MiB".formatted(node.bytes() / 1048576.0),
+                        node.machine(),
+                        node.zone()));
+        table.print();
+        if (nodes.size() > SCREEN_NODES) {
+            System.out.printf("and %,d more nodes: see --json%n", nodes.size() - SCREEN_NODES);
+        }
+    }
+
+    private static String state(Status.Node node) {
+        if (!node.up()) {
+            return "down";
+        }
+        return node.diskFull() ? "disk full" : node.state();
+    }
+}

@@ -1,0 +1,35 @@
+package io.lhstore.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lhstore.cli.text.Escapes;
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+
+/** Standard output for data. Unlike System.out, it reports a full disk or a closed pipe. */
+final class Stdout extends BufferedOutputStream {
+    Stdout() {
+        super(new FileOutputStream(FileDescriptor.out), 64 << 10);
+    }
+
+    void line(String text) throws IOException {
+        write(text.getBytes(UTF_8));
+        write('\n');
+    }
+
+    /** Escaped, with tabs between them. */
+    void fields(byte[]... fields) throws IOException {
+        for (int i = 0; i < fields.length; i++) {
+            write(Escapes.escape(fields[i]).getBytes(UTF_8));
+            write(i == fields.length - 1 ? '\n' : '\t');
+        }
+    }
+
+    /** Leaves the descriptor open. */
+    @Override
+    public void close() throws IOException {
+        flush();
+    }
+}

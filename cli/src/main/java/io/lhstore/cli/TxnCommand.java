@@ -1,0 +1,139 @@
+package io.lhstore.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lhstore.bench.ClusterOptions;
+import io.lhstore.cli.text.BadInputException;
+import io.lhstore.cli.text.Escapes;
+import io.lhstore.client.Entry;
+import io.lhstore.client.Key;
+import io.lhstore.client.LimitExceededException;
+import io.lhstore.client.Store;
+import io.lhstore.client.Transaction;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Transactions, a statement a line. Only "commit" commits, so a script that was cut short writes nothing. */
+@Command(
+        name = "txn",
+        description = {
+            "Run transactions that are typed or piped, one statement a line.",
+            "",
+            TxnCommand.STATEMENTS,
+            "",
+            "Nothing is written before commit. Quote words that hold spaces. Double quotes understand \\t, \\n and"
+                    + " \\xNN. A line that starts with # is a comment."
+        },
+        footer = "  printf 'put alice 90\\nput bob 110\\ncommit\\n' | lhstore txn")
+final class TxnCommand implements Callable<Integer> {
+    static final String STATEMENTS =
+            "get ROW [COLUMN], put ROW [COLUMN] VALUE, delete ROW [COLUMN], list ROW [PREFIX], commit, rollback";
+    private static final byte[] EMPTY = new byte[0];
+
+    @Mixin
+    final ClusterOptions cluster = new ClusterOptions();
+
+    private final Stdout out = new Stdout();
+    private @Nullable Transaction open;
+    private boolean hasWrites;
+
+    @Override
+    public Integer call() throws IOException {
+        @SuppressWarnings("SystemConsoleNull") // Since Java 25 it is null again without a terminal.
+        boolean typed = System.console() != null;
+        BufferedReader in = new BufferedReader(new InputStreamReader(System.in, UTF_8.newDecoder()));
+        try (Store store = cluster.connect();
+                out) {
+            for (long number = 1; ; number++) {
+                if (typed) {
+                    out.write((open == null ? "lhstore> " : "lhstore*> ").getBytes(UTF_8));
+                }
+                out.flush();
+                String line = in.readLine();
+                if (line == null) {
+                    break;
+                }
+                try {
+                    execute(store, (number == 1 ? line.replaceFirst("^\uFEFF", "") : line).strip());
+                } catch (BadInputException | LimitExceededException e) {
+                    if (!typed) {
+                        throw new BadInputException(
+                                "line " + number + ": " + e.getMessage() + "; this transaction was rolled back");
+                    }
+                    Exit.of(e).report();
+                }
+            }
+            if (hasWrites) {
+                throw new BadInputException("the input ended without commit, so this transaction was rolled back");
+            }
+            return Exit.DONE;
+        }
+    }
+
+    private void execute(Store store, String line) throws IOException {
+        if (line.isEmpty() || line.startsWith("#")) {
+            return;
+        }
+        List<byte[]> words = Escapes.words(line);
+        List<byte[]> arguments = words.subList(1, words.size());
+        int count = arguments.size();
+        switch (new String(words.getFirst(), UTF_8) + "/" + count) {
+            case "get/1", "get/2" -> {
+                Optional<byte[]> value = transaction(store).get(key(arguments));
+                out.line(value.map(Escapes::escape).orElse("(not found)"));
+            }
+            case "put/2", "put/3" -> {
+                transaction(store).put(key(arguments.subList(0, count - 1)), arguments.getLast());
+                hasWrites = true;
+            }
+            case "delete/1", "delete/2" -> {
+                transaction(store).delete(key(arguments));
+                hasWrites = true;
+            }
+            case "list/1", "list/2" -> list(store, key(arguments));
+            case "commit/0" -> out.line("committed at " + finish(store).commit());
+            case "rollback/0" -> {
+                finish(store).rollback();
+                out.line("rolled back");
+            }
+            default ->
+                throw new BadInputException("expected one of: " + STATEMENTS + " (quote words that hold spaces)");
+        }
+    }
+
+    private void list(Store store, Key prefix) throws IOException {
+        try (Stream<Entry> stream = transaction(store).list(prefix.row(), prefix.column())) {
+            for (Iterator<Entry> entries = stream.iterator(); entries.hasNext(); ) {
+                Entry entry = entries.next();
+                out.fields(entry.key().column(), entry.value());
+            }
+        }
+    }
+
+    private Transaction transaction(Store store) {
+        if (open == null) {
+            open = store.begin();
+        }
+        return open;
+    }
+
+    private Transaction finish(Store store) {
+        Transaction transaction = transaction(store);
+        open = null;
+        hasWrites = false;
+        return transaction;
+    }
+
+    private static Key key(List<byte[]> words) {
+        return Key.of(words.getFirst(), words.size() == 2 ? words.get(1) : EMPTY);
+    }
+}

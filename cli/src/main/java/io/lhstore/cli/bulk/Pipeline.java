@@ -1,0 +1,58 @@
+package io.lhstore.cli.bulk;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+
+/** Runs a bounded number of tasks at once, and hands their results to the submitting thread in order. */
+final class Pipeline<T> implements AutoCloseable {
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final Queue<Future<T>> running = new ArrayDeque<>();
+    private final int width;
+    private final Consumer<T> finished;
+
+    Pipeline(int width, Consumer<T> finished) {
+        this.width = width;
+        this.finished = finished;
+    }
+
+    /** Throws the failure of an earlier task, if it had to wait for that one. */
+    void submit(Callable<T> task) throws IOException {
+        if (running.size() == width) {
+            awaitOldest();
+        }
+        running.add(threads.submit(task));
+    }
+
+    void drain() throws IOException {
+        while (!running.isEmpty()) {
+            awaitOldest();
+        }
+    }
+
+    @Override
+    public void close() {
+        threads.close();
+    }
+
+    private void awaitOldest() throws IOException {
+        try {
+            finished.accept(running.remove().get());
+        } catch (InterruptedException e) {
+            throw new InterruptedIOException();
+        } catch (ExecutionException e) {
+            switch (e.getCause()) {
+                case IOException cause -> throw cause;
+                case RuntimeException cause -> throw cause;
+                case null, default -> throw new IllegalStateException(e);
+            }
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package io.lhstore.cli.bulk;
+
+import java.io.PrintStream;
+import java.time.Duration;
+
+/** Counts keys, and says every few seconds how far a long job has come. */
+public final class Progress {
+    private static final long PERIOD_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private final PrintStream out;
+    private final String verb;
+    private final long started = System.nanoTime();
+    private long reported = started;
+    private long keys;
+    private long bytes;
+
+    public Progress(PrintStream out, String verb) {
+        this.out = out;
+        this.verb = verb;
+    }
+
+    void add(long moreKeys, long moreBytes) {
+        keys += moreKeys;
+        bytes += moreBytes;
+        long now = System.nanoTime();
+        if (now - reported >= PERIOD_NANOS) {
+            reported = now;
+            out.println(this + " ...");
+        }
+    }
+
+    public long keys() {
+        return keys;
+    }
+
+    @Override
+    public String toString() {
+        return "%s %,d %s (%,.1f MiB) in %.1f s"
+                .formatted(
+                        verb, keys, keys == 1 ? "key" : "keys", bytes / 1048576.0, (System.nanoTime() - started) / 1e9);
+    }
+}

@@ -1,0 +1,50 @@
+package io.lhstore.cli.text;
+
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.protobuf.UnsafeByteOperations;
+import io.lhstore.client.Key;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+
+/** Writes one JSON object a key. Text stays text; other bytes go into a field whose name ends in "Base64". */
+public final class JsonLinesWriter implements Closeable {
+    private final JsonGenerator json;
+
+    public JsonLinesWriter(OutputStream out) throws IOException {
+        json = new JsonFactoryBuilder().rootValueSeparator("").build().createGenerator(out);
+    }
+
+    public void write(Key key, byte[] value) throws IOException {
+        json.writeStartObject();
+        writeField(Field.ROW, key.row());
+        writeField(Field.COLUMN, key.column());
+        writeField(Field.VALUE, value);
+        json.writeEndObject();
+        json.writeRaw('\n');
+    }
+
+    @Override
+    public void close() throws IOException {
+        json.close();
+    }
+
+    private void writeField(Field field, byte[] bytes) throws IOException {
+        if (isText(bytes)) {
+            json.writeFieldName(field.text);
+            json.writeUTF8String(bytes, 0, bytes.length);
+        } else {
+            json.writeBinaryField(field.base64, bytes);
+        }
+    }
+
+    private static boolean isText(byte[] bytes) {
+        for (byte b : bytes) {
+            if (b >= 0 && b < ' ' && b != '\t' && b != '\n' && b != '\r') {
+                return false;
+            }
+        }
+        return UnsafeByteOperations.unsafeWrap(bytes).isValidUtf8();
+    }
+}

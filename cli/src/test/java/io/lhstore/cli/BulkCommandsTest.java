@@ -1,0 +1,162 @@
+package io.lhstore.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.client.Key;
+import io.lhstore.client.Snapshot;
+import io.lhstore.client.Store;
+import io.lhstore.protocol.Timestamps;
+import io.lhstore.server.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BulkCommandsTest {
+    @TempDir
+    static Path folder;
+
+    private static LocalCluster cluster;
+    private static Cli cli;
+
+    @BeforeAll
+    static void start() {
+        cluster = LocalCluster.at(folder.resolve("cluster"))
+                .up(LocalCluster.Options.forTests().nodes(3));
+        cli = new Cli(folder, cluster.addresses());
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void whatIsImportedIsExported() throws IOException {
+        String lines = """
+                {"row":"Zürich","column":"","value":"😀\\n"}
+                {"rowBase64":"/wA=","columnBase64":"AA==","value":""}
+                """;
+        cli.piped("\uFEFF" + lines.replace("\n", "\r\n\r\n"), "import", "-").ok();
+        cli.run("export", "all.jsonl").ok();
+        assertThat(Files.readAllLines(folder.resolve("all.jsonl")))
+                .containsAll(lines.lines().toList());
+        assertThat(cli.run("scan").ok()).contains("\\xff\\x00\t\\x00\t\n");
+    }
+
+    @Test
+    void aBadLineStopsTheImportExactlyThere() {
+        String file = IntStream.rangeClosed(1, 5000)
+                .mapToObj(line -> line == 3457 ? "{\"row\":\"stop\"}\n" : line("stop", "c" + line, line))
+                .collect(Collectors.joining());
+        cli.piped(file, "import", "-").fails(2, "line 3457", "\"value\" is missing", "3,456");
+        assertThat(cli.run("list", "stop").ok()).hasLineCount(3456).contains("c3456\t");
+    }
+
+    @Test
+    void theLastLineForAKeyWins() {
+        String file = IntStream.range(0, 15_000)
+                .mapToObj(line -> line("again", "c" + line % 1500, line / 1500))
+                .collect(Collectors.joining());
+        cli.piped(file, "import", "-").ok();
+        assertThat(cli.run("list", "again").ok().lines()).hasSize(1500).allMatch(line -> line.endsWith("\t9"));
+    }
+
+    @Test
+    void aBackupUnderLoadIsOneSnapshotAndFitsAnotherCluster() throws IOException {
+        List<Key> together =
+                IntStream.range(0, 50).mapToObj(row -> Key.of("together" + row)).toList();
+        long future = Timestamps.ofMillis(
+                System.currentTimeMillis() + Duration.ofDays(1).toMillis());
+        try (Store store = cluster.builder().connect()) {
+            store.admin().advanceOracle(future);
+            writeOneValue(store, together);
+            AtomicBoolean done = new AtomicBoolean();
+            CompletableFuture<Void> load = CompletableFuture.runAsync(() -> {
+                while (!done.get()) {
+                    writeOneValue(store, together);
+                }
+            });
+            try {
+                cli.run("backup", "backup").ok();
+            } finally {
+                done.set(true);
+            }
+            load.join();
+        }
+        cli.run("backup", "backup").fails(2, "not empty");
+
+        try (LocalCluster other = LocalCluster.at(folder.resolve("other"))
+                        .up(LocalCluster.Options.forTests().nodes(4).buckets(7));
+                Store store = other.builder().connect()) {
+            Cli target = new Cli(folder, other.addresses());
+            refusedIf(target, "part-000000.jsonl.gz", BulkCommandsTest::flipBit, "damaged");
+            refusedIf(target, "manifest.json", BulkCommandsTest::flipBit, "damaged");
+            refusedIf(target, "part-000000.jsonl.gz", Files::delete, "missing");
+            refusedIf(target, "SHA256SUMS", Files::delete, "never finished");
+
+            // It demands an empty cluster, so this also shows that the refusals wrote nothing.
+            target.run("restore", "backup").ok();
+            try (Snapshot snapshot = store.snapshot()) {
+                assertThat(snapshot.timestamp()).isGreaterThan(future);
+                var values = snapshot.getAll(together).values();
+                assertThat(values)
+                        .hasSameSizeAs(together)
+                        .containsOnly(values.iterator().next());
+            }
+            assertThat(apartFromLoad(target)).isEqualTo(apartFromLoad(cli));
+            Cli.Result again = target.run("restore", "backup");
+            assertThat(again.code()).isEqualTo(2);
+            assertThat(again.err()).contains("not empty");
+            target.run("restore", "backup", "--resume").ok();
+        }
+    }
+
+    private interface Damage {
+        void to(Path file) throws IOException;
+    }
+
+    private static void refusedIf(Cli target, String name, Damage damage, String cause) throws IOException {
+        Path file = folder.resolve("backup").resolve(name);
+        byte[] whole = Files.readAllBytes(file);
+        damage.to(file);
+        target.run("restore", "backup").fails(2, name, cause);
+        Files.write(file, whole);
+    }
+
+    private static void flipBit(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(file, bytes);
+    }
+
+    private static List<String> apartFromLoad(Cli of) {
+        return of.run("export", "-")
+                .ok()
+                .lines()
+                .filter(line -> !line.contains("together"))
+                .sorted()
+                .toList();
+    }
+
+    private static void writeOneValue(Store store, List<Key> keys) {
+        store.transact(tx -> {
+            keys.forEach(key -> tx.put(key, Long.toString(tx.timestamp()).getBytes(UTF_8)));
+            return null;
+        });
+    }
+
+    private static String line(String row, String column, int value) {
+        return "{\"row\":\"%s\",\"column\":\"%s\",\"value\":\"%d\"}\n".formatted(row, column, value);
+    }
+}

@@ -1,0 +1,73 @@
+package io.lhstore.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Runs the program as a process of its own, against one cluster. */
+record Cli(Path folder, String addresses) {
+    record Result(int code, String out, String err) {
+        /** Asserts success, and returns the standard output. */
+        String ok() {
+            assertThat(code).as(err).isZero();
+            return out;
+        }
+
+        /** Asserts the exit code, and that the error is one line with these parts. */
+        void fails(int expected, String... parts) {
+            assertThat(code).as(out + err).isEqualTo(expected);
+            assertThat(err).hasLineCount(1).startsWith("lhstore: ").doesNotContain("Exception");
+            assertThat(parts).allSatisfy(part -> assertThat(err).contains(part));
+        }
+    }
+
+    Result run(String... arguments) {
+        return piped("", arguments);
+    }
+
+    Result piped(String input, String... arguments) {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC",
+                "-Xmx512m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+        command.addAll(List.of(arguments));
+        try {
+            Path streams = Files.createTempDirectory(folder, "streams");
+            ProcessBuilder builder = new ProcessBuilder(command)
+                    .directory(folder.toFile())
+                    .redirectInput(
+                            Files.writeString(streams.resolve("in"), input).toFile())
+                    .redirectOutput(streams.resolve("out").toFile())
+                    .redirectError(streams.resolve("err").toFile());
+            builder.environment().put("LHSTORE_CLUSTER", addresses);
+            builder.environment().remove("LHSTORE_TLS");
+            Process process = builder.start();
+            if (!process.waitFor(3, TimeUnit.MINUTES)) {
+                process.destroyForcibly();
+                throw new AssertionError("never ended: " + List.of(arguments));
+            }
+            return new Result(process.exitValue(), read(streams.resolve("out")), read(streams.resolve("err")));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (InterruptedException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    private static String read(Path file) throws IOException {
+        return new String(Files.readAllBytes(file), UTF_8);
+    }
+}

@@ -1,0 +1,100 @@
+package io.lhstore.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.lhstore.server.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster's life, by the commands alone. */
+class OperatorCommandsTest {
+    @TempDir
+    Path folder;
+
+    private Cli cli;
+
+    @AfterEach
+    void stop() {
+        LocalCluster.at(folder.resolve("d")).close();
+    }
+
+    @Test
+    void aClusterIsStartedRepairedGrownShrunkAndRestarted() throws Exception {
+        new Cli(folder, "")
+                .run("cluster up --dir d --nodes 3 --buckets 5 --port 0 --memory 512MiB".split(" "))
+                .ok();
+        cli = new Cli(folder, Files.readString(folder.resolve("d/addresses")).strip());
+        cli.run("put", "kept", "1").ok();
+        cli.run("init").fails(2, "already");
+        JsonNode status = status();
+        assertThat(status.get("healthy").asBoolean()).isTrue();
+        assertThat(status.fieldNames())
+                .toIterable()
+                .contains("buckets", "level", "splitPointer", "locks", "underReplicated");
+        assertThat(status.get("forwards").fieldNames()).toIterable().contains("one", "two", "refusedThird");
+        assertThat(status.at("/nodes/2").fieldNames())
+                .toIterable()
+                .contains("id", "address", "up", "replicas", "leaders", "bytes");
+        assertThat(cli.run("status").ok()).contains("1 more node", "5 buckets: level 2, split pointer 1");
+        assertThat(cli.run("locate", "kept").ok())
+                .contains(cli.addresses().split(","))
+                .containsOnlyOnce("leader");
+
+        kill(2);
+        Cli.Result ailing = cli.run("status", "--check");
+        assertThat(ailing.code()).isEqualTo(1);
+        assertThat(ailing.out()).contains("NOT HEALTHY", "down", "0 more nodes");
+
+        // With node 2 still down, nothing shows that the restarted node 3 has lost no commit.
+        kill(3);
+        cli.run("cluster", "start", "3", "--dir", "d").ok();
+        cli.run("get", "kept", "--timeout", "3s").fails(3);
+        assertThat(cli.run("status").ok()).contains("node trust");
+        cli.run("node", "trust", "3").ok();
+        assertThat(cli.run("get", "kept").ok()).isEqualTo("1\n");
+
+        cli.run("cluster", "start", "2", "--dir", "d").ok();
+        cli.run("cluster", "add", "--dir", "d").ok();
+        await(now -> now.get("healthy").asBoolean() && now.get("nodes").size() == 4);
+        cli.run("node", "drain", "9").fails(2, "9");
+        cli.run("node", "drain", "1").ok();
+        await(now ->
+                now.at("/nodes/0/replicas").asInt() == 0 && now.get("moving").asInt() == 0);
+        assertThat(cli.run("verify").ok()).contains("1 keys", "0 problems");
+
+        cli.run("cluster", "down", "--dir", "d").ok();
+        cli.run("cluster", "up", "--dir", "d").ok();
+        cli.run("node", "remove", "1").ok();
+        kill(1);
+        await(now -> now.get("healthy").asBoolean());
+        assertThat(cli.run("get", "kept").ok()).isEqualTo("1\n");
+    }
+
+    private void kill(int node) throws IOException {
+        long pid = Long.parseLong(
+                Files.readString(folder.resolve("d/node-" + node + "/pid")).strip());
+        LocalCluster cluster = LocalCluster.at(folder.resolve("d"));
+        assertThat(cluster.running(node).orElseThrow().pid()).isEqualTo(pid);
+        cluster.kill(node);
+    }
+
+    private JsonNode status() throws IOException {
+        return new ObjectMapper().readTree(cli.run("status", "--json").ok());
+    }
+
+    private void await(Predicate<JsonNode> condition) throws IOException {
+        Instant deadline = Instant.now().plus(Duration.ofMinutes(2));
+        for (JsonNode status = status(); !condition.test(status); status = status()) {
+            assertThat(Instant.now()).as("%s", status).isBefore(deadline);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package io.lhstore.cli.text;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lhstore.client.Key;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JsonLinesTest {
+    private static final String CLEAN = """
+            {"row":"Zürich","column":"","value":"😀 \\"1\\"\\n"}
+            {"row":"007","column":"n","valueBase64":"AAH/"}
+            """;
+
+    @Test
+    void anyBytesSurvive() throws IOException {
+        Random random = new Random(1);
+        for (int i = 0; i < 5000; i++) {
+            byte[] bytes = new byte[i == 0 ? 8 << 10 : random.nextInt(5)];
+            random.nextBytes(bytes);
+            Cell read =
+                    read(write(List.of(new Cell(Key.of(bytes, bytes), bytes)))).getFirst();
+            assertThat(read.key()).isEqualTo(Key.of(bytes, bytes));
+            assertThat(read.value()).isEqualTo(bytes);
+        }
+    }
+
+    @Test
+    void filesAsPeopleSaveThemReadLikeCleanOnes() throws IOException {
+        for (String saved : List.of(
+                CLEAN, "\uFEFF" + CLEAN, CLEAN.replace("\n", "\r\n"), CLEAN.replace("\n", "\n \n\n"), CLEAN.strip())) {
+            assertThat(write(read(saved.getBytes(UTF_8)))).asString(UTF_8).isEqualTo(CLEAN);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"row":"a"}                                  | "value" is missing
+            {"value":"a"}                                | "row" is missing
+            {"row":"a","value":1.10}                     | "value" must be a string
+            {"row":"a","value":null}                     | "value" must be a string
+            {"row":"a","col":"b","value":"c"}            | unknown field "col"
+            {"row":"a","rowBase64":"YQ==","value":"c"}   | the row is given twice
+            {"row":"a","valueBase64":"?"}                | not valid JSON
+            {"row":"a","value":"\\ud800"}                | surrogate
+            {"row":"Zürich in Latin-1","value":""}       | Invalid UTF-8
+            {"row":"a","value":"cut short                | not valid JSON
+            {"row":"a","value":"b"                       | not valid JSON
+            [{"row":"a","value":"b"}]                    | one object a line
+            row,value                                    | not valid JSON
+            """)
+    void aBadLineIsNamedByItsNumber(String bad, String cause) throws IOException {
+        String good = "{\"row\":\"a\",\"value\":\"b\"}\r\n";
+        byte[] file = (good + "\r\n" + bad + "\r\n" + good).getBytes(ISO_8859_1);
+        try (JsonLinesReader reader = new JsonLinesReader(new ByteArrayInputStream(file))) {
+            assertThat(reader.next()).isNotNull();
+            assertThatThrownBy(reader::next)
+                    .isInstanceOf(BadInputException.class)
+                    .hasMessageContaining(cause);
+            assertThat(reader.line()).isEqualTo(3);
+        }
+    }
+
+    private static List<Cell> read(byte[] file) throws IOException {
+        List<Cell> cells = new ArrayList<>();
+        try (JsonLinesReader reader = new JsonLinesReader(new ByteArrayInputStream(file))) {
+            for (Cell cell; (cell = reader.next()) != null; ) {
+                cells.add(cell);
+            }
+        }
+        return cells;
+    }
+
+    private static byte[] write(List<Cell> cells) throws IOException {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        try (JsonLinesWriter writer = new JsonLinesWriter(out)) {
+            for (Cell cell : cells) {
+                writer.write(cell.key(), cell.value());
+            }
+        }
+        return out.toByteArray();
+    }
+}
