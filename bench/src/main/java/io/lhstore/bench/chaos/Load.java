@@ -1,0 +1,107 @@
+package io.lhstore.bench.chaos;
+
+import io.lhstore.bench.history.History;
+import io.lhstore.bench.history.Violation;
+import io.lhstore.client.Store;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Workers on clients of every kind, a scanner, and the checker that follows them. */
+final class Load implements AutoCloseable {
+    private static final int WORKERS_PER_STORE = 8;
+    private static final Duration IMPATIENT = Duration.ofMillis(700);
+    private static final Duration PATIENT = Duration.ofSeconds(10);
+    private static final Duration SCAN_GAP = Duration.ofSeconds(5);
+    private static final int CHECKS_PER_REPORT = 30;
+
+    private final History history;
+    private final Journal journal;
+    private final KeySpace keys = new KeySpace();
+    private final List<Store> stores = new ArrayList<>();
+    private final List<Worker> workers = new ArrayList<>();
+    private final List<CompletableFuture<Void>> threads = new ArrayList<>();
+    private volatile boolean stopped;
+    private int checks;
+
+    Load(Supplier<Store.Builder> cluster, History history, Journal journal) {
+        this.history = history;
+        this.journal = journal;
+        hire("usual", cluster.get().timeout(PATIENT));
+        hire("impatient", cluster.get().timeout(IMPATIENT));
+        hire("no-hints", cluster.get().timeout(PATIENT).hints(false));
+        hire("frozen", cluster.get().timeout(PATIENT).hints(false).frozenImage(true));
+    }
+
+    private void hire(String kind, Store.Builder builder) {
+        Store store = builder.connect();
+        stores.add(store);
+        for (int i = 0; i < WORKERS_PER_STORE; i++) {
+            workers.add(new Worker(kind + "-" + i, store, history, keys, journal));
+        }
+    }
+
+    /** @param rate operations a second, at most */
+    void start(int rate) {
+        Duration gap = Duration.ofSeconds(workers.size()).dividedBy(rate);
+        workers.forEach(worker -> repeat(gap, worker::step));
+        repeat(SCAN_GAP, () -> {
+            Worker scanner = workers.get((int) (journal.countOf("scan") % stores.size()) * WORKERS_PER_STORE);
+            scanner.tolerate(scanner::scan);
+        });
+        repeat(Duration.ofSeconds(1), this::check);
+    }
+
+    private void repeat(Duration gap, Runnable step) {
+        Runnable loop = () -> {
+            try {
+                for (Journal.sleep(gap); !stopped && !journal.failed(); Journal.sleep(gap)) {
+                    step.run();
+                }
+            } catch (RuntimeException e) {
+                journal.fail(e);
+            }
+        };
+        threads.add(CompletableFuture.runAsync(loop, Thread.ofPlatform().daemon()::start));
+    }
+
+    private void check() {
+        history.forgetBelow(history.newest() - Worker.PAST);
+        report(history.check());
+        if (++checks % CHECKS_PER_REPORT == 0) {
+            journal.say(summary());
+        }
+    }
+
+    /** On a healed cluster: every client must commit again, and a last scan must hold all that was committed. */
+    void finish(Store patient) {
+        stop();
+        for (int i = 0; i < workers.size(); i += WORKERS_PER_STORE) {
+            Worker worker = workers.get(i);
+            Patience.await("a commit by every client", () -> worker.tolerate(worker::transact) ? null : "none yet");
+        }
+        new Worker("last", patient, history, keys, journal).scan();
+        report(history.finish());
+    }
+
+    String summary() {
+        return history.readsChecked() + " reads checked; " + journal.counts();
+    }
+
+    private void report(List<Violation> violations) {
+        violations.forEach(violation -> journal.fail(violation.toString()));
+    }
+
+    private void stop() {
+        stopped = true;
+        threads.forEach(CompletableFuture::join);
+    }
+
+    @Override
+    public void close() {
+        stop();
+        stores.forEach(Store::close);
+    }
+}

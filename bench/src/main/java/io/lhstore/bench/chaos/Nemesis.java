@@ -1,0 +1,273 @@
+package io.lhstore.bench.chaos;
+
+import io.lhstore.client.admin.Admin;
+import io.lhstore.server.LocalCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Does harm in rounds: a few faults that overlap, and then their end. Faults of any kind pile up on a cluster that is
+ * still recovering, but a disk is lost only from a healthy one, since the promises cover one bad disk at a time.
+ */
+final class Nemesis {
+    enum Fault {
+        KILL,
+        KILL_ALL,
+        PAUSE,
+        ISOLATE,
+        SPLIT_BRAIN,
+        CUT_LINKS,
+        DEAFEN,
+        MUTE,
+        WIPE,
+        OLD_DISK,
+        REPLACE_NODE,
+        DRAIN_NODE
+    }
+
+    private static final List<Fault> ON_TOP =
+            List.of(Fault.KILL, Fault.KILL, Fault.PAUSE, Fault.ISOLATE, Fault.SPLIT_BRAIN, Fault.CUT_LINKS, Fault.MUTE);
+    /** Each takes another port. */
+    private static final int MOST_NODES_ADDED = 20;
+
+    private final LocalCluster cluster;
+    private final Switchboard network;
+    private final Admin admin;
+    private final Journal journal;
+    private final Random random;
+    private final int firstSize;
+    private final List<Integer> members;
+    private final List<Fault> deck = new ArrayList<>();
+    private final List<Fault> faults;
+    private final Set<Integer> killed = new TreeSet<>();
+    private final Set<Integer> paused = new TreeSet<>();
+
+    Nemesis(LocalCluster cluster, Switchboard network, Admin admin, Journal journal, List<Fault> faults, long seed) {
+        this.cluster = cluster;
+        this.network = network;
+        this.admin = admin;
+        this.journal = journal;
+        this.faults = faults;
+        random = new Random(seed);
+        firstSize = cluster.size();
+        members =
+                new ArrayList<>(IntStream.rangeClosed(1, cluster.size()).boxed().toList());
+    }
+
+    /** Every fault has its turn before any has a second one. */
+    void round() {
+        if (deck.isEmpty()) {
+            deck.addAll(faults);
+            Collections.shuffle(deck, random);
+        }
+        Fault first = deck.removeLast();
+        int node = anyMember();
+        inflict(first, node);
+        List<Fault> onTop = ON_TOP.stream().filter(faults::contains).toList();
+        while (!onTop.isEmpty() && random.nextBoolean()) {
+            rest(2000);
+            inflict(onTop.get(random.nextInt(onTop.size())), anyMember());
+        }
+        rest(random.nextInt(4) == 0 ? 12_000 : 4000);
+        heal();
+        if (first == Fault.DRAIN_NODE && members.size() > firstSize) {
+            retire(node);
+        }
+        rest(5000);
+    }
+
+    private void inflict(Fault fault, int node) {
+        requireNoCrash();
+        switch (fault) {
+            case WIPE, OLD_DISK, REPLACE_NODE, DRAIN_NODE -> Patience.awaitHealth(admin);
+            default -> {}
+        }
+        journal.count(fault.name());
+        journal.say(fault + (fault == Fault.KILL_ALL ? "" : " node " + node));
+        switch (fault) {
+            case KILL -> {
+                kill(node);
+                if (random.nextBoolean()) {
+                    copy(cluster.data(node), oldCopy(node));
+                }
+            }
+            case KILL_ALL -> {
+                cluster.down();
+                members.forEach(this::kill);
+            }
+            case PAUSE -> {
+                if (!killed.contains(node) && paused.add(node)) {
+                    cluster.pause(node);
+                }
+            }
+            // Clients still reach an isolated node, which is when a deposed leader could answer wrongly.
+            case ISOLATE -> separate(List.of(node));
+            case SPLIT_BRAIN -> separate(List.of(node, anyMember()));
+            case CUT_LINKS -> {
+                for (int other : List.of(anyMember(), anyMember(), anyMember())) {
+                    journal.say("  no frames from " + node + " to " + other);
+                    network.cut((from, to) -> from == node && to == other);
+                }
+            }
+            case DEAFEN -> network.cut((from, to) -> to == node);
+            case MUTE -> network.cut((from, to) -> from == node);
+            case WIPE -> {
+                kill(node);
+                delete(cluster.data(node));
+                restart(node);
+            }
+            case OLD_DISK -> restoreOldDisk(node);
+            case REPLACE_NODE -> replace(node);
+            case DRAIN_NODE -> {
+                add();
+                if (members.size() > firstSize) {
+                    admin.drain(node);
+                }
+            }
+        }
+    }
+
+    private void separate(List<Integer> side) {
+        journal.say("  " + side + " apart from the other nodes");
+        network.cut((from, to) ->
+                from != Switchboard.CLIENT && to != Switchboard.CLIENT && side.contains(from) != side.contains(to));
+    }
+
+    private void restoreOldDisk(int node) {
+        if (!Files.exists(oldCopy(node))) {
+            kill(node);
+            copy(cluster.data(node), oldCopy(node));
+            restart(node);
+            Patience.awaitHealth(admin);
+            rest(2000);
+        }
+        // The node's last commits are then on one other disk only.
+        separate(List.of(anyMember()));
+        rest(2000);
+        kill(node);
+        copy(oldCopy(node), cluster.data(node));
+        delete(oldCopy(node));
+        journal.say("  node " + node + " returns with an old disk");
+        restart(node);
+    }
+
+    /** No fault may come on top: with one node gone for good, a restart of another needs an operator's trust. */
+    private void replace(int node) {
+        add();
+        if (members.size() > firstSize) {
+            Patience.awaitHealth(admin);
+            forget(node);
+            admin.remove(node);
+            Patience.awaitHealth(admin);
+        }
+    }
+
+    private void retire(int node) {
+        Patience.await(
+                "an empty node " + node,
+                () -> admin.status().nodes().stream()
+                        .filter(member -> member.id() == node && (!member.up() || member.replicas() > 0))
+                        .map(Object::toString)
+                        .findAny()
+                        .orElse(null));
+        Patience.awaitHealth(admin);
+        admin.remove(node);
+        forget(node);
+        Patience.awaitHealth(admin);
+    }
+
+    private void add() {
+        if (cluster.size() < firstSize + MOST_NODES_ADDED) {
+            int node = cluster.add();
+            members.add(node);
+            journal.say("  node " + node + " added");
+            Patience.await(
+                    "node " + node,
+                    () -> admin.status().nodes().stream().anyMatch(member -> member.id() == node) ? null : "no member");
+        }
+    }
+
+    private void forget(int node) {
+        cluster.kill(node);
+        members.remove(Integer.valueOf(node));
+        delete(cluster.data(node));
+        delete(oldCopy(node));
+        journal.say("  node " + node + " is gone");
+    }
+
+    private void heal() {
+        requireNoCrash();
+        network.heal();
+        paused.forEach(cluster::resume);
+        paused.clear();
+        List.copyOf(killed).parallelStream().forEach(cluster::start);
+        killed.clear();
+        journal.say("healed");
+    }
+
+    private void requireNoCrash() {
+        for (int node : members) {
+            if (!killed.contains(node) && cluster.running(node).isEmpty()) {
+                throw new IllegalStateException("node " + node + " stopped by itself: see " + cluster.log(node));
+            }
+        }
+    }
+
+    private void kill(int node) {
+        cluster.kill(node);
+        killed.add(node);
+        paused.remove(node);
+    }
+
+    private void restart(int node) {
+        cluster.start(node);
+        killed.remove(node);
+    }
+
+    private int anyMember() {
+        return members.get(random.nextInt(members.size()));
+    }
+
+    private void rest(int mostMillis) {
+        Journal.sleep(Duration.ofMillis(random.nextInt(mostMillis)));
+    }
+
+    private Path oldCopy(int node) {
+        return cluster.data(node).resolveSibling("old-copy");
+    }
+
+    private static void copy(Path from, Path to) {
+        delete(to);
+        try (Stream<Path> files = Files.walk(from)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, to.resolve(from.relativize(file)));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static void delete(Path folder) {
+        if (Files.exists(folder)) {
+            try (Stream<Path> files = Files.walk(folder)) {
+                for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+                    Files.delete(file);
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+}
