@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
             WorkloadCommand.ReadCommand.class,
             WorkloadCommand.BankCommand.class,
             WorkloadCommand.CounterCommand.class,
+            SizesCommand.class,
             MergeCommand.class
         })
 public final class BenchCommand {}
