@@ -19,6 +19,9 @@ import java.util.Queue;
  * of its own is applied, and nothing that an earlier tenure could have.
  */
 public final class OracleService implements Service {
+    /** A clock beyond this is broken, and following it would use up the timestamps. */
+    private static final long YEAR_2100_MILLIS = 4_102_444_800_000L;
+
     private final Oracle oracle;
     private final Tenure tenure;
     private final Context context;
@@ -28,6 +31,8 @@ public final class OracleService implements Service {
     private long next;
     private long proposedCeiling;
     private long tickedAt;
+    private long beforeJump;
+    private long jumpedAt;
 
     /** The oldest snapshots reported open in this period, and in the one before. */
     private long held = Long.MAX_VALUE;
@@ -55,6 +60,9 @@ public final class OracleService implements Service {
         }
         // The next leader starts at the applied ceiling, which must not be too old already.
         long newest = Math.min(next, oracle.ceiling());
+        if (isAfterJump()) {
+            newest = Math.min(newest, beforeJump + Timestamps.ofMillis(context.now() - jumpedAt));
+        }
         long longestHold = newest - Timestamps.ofMillis(context.settings.get(Setting.SNAPSHOT_LIMIT_MILLIS));
         long hold = Math.max(Math.min(held, heldBefore), longestHold);
         return Math.max(0, Math.min(newest - Timestamps.ofMillis(retention), hold));
@@ -76,13 +84,28 @@ public final class OracleService implements Service {
     public void tick() {
         // Ahead of the wall clock, time goes on a little slowly: retention still passes, and the two meet again.
         next += Timestamps.ofMillis(context.now() - tickedAt) / 8 * 7;
-        next = Math.max(next, Timestamps.ofMillis(context.clock.wall()));
+        followWallClock();
         tickedAt = context.now();
         if (holdPeriod.isDue()) {
             heldBefore = held;
             held = Long.MAX_VALUE;
         }
         issue();
+    }
+
+    private void followWallClock() {
+        long wall = context.clock.wall() < YEAR_2100_MILLIS ? Timestamps.ofMillis(context.clock.wall()) : 0;
+        if (wall > next + lead && !isAfterJump() && oracle.ceiling() > 0) {
+            beforeJump = next;
+            jumpedAt = context.now();
+        }
+        next = Math.max(next, wall);
+    }
+
+    /** History is kept for a time that passes, and not for one that a clock skips. */
+    private boolean isAfterJump() {
+        return beforeJump != 0
+                && context.now() - jumpedAt <= context.layout.parameters().getRetentionMillis();
     }
 
     private void issue() {

@@ -35,7 +35,7 @@ final class Mover {
         }
         Raft raft = replica.raft();
         Leader leader = raft.leading();
-        if (isRemoved(raft, placement)) {
+        if (isRemoved(replica.group(), raft.configurationIndex())) {
             context.count(Counter.REPLICAS_DISCARDED);
             replica.discard();
         } else if (leader != null
@@ -46,9 +46,10 @@ final class Mover {
         }
     }
 
-    /** A replica that has been added again since has a newer configuration than the table's. */
-    private boolean isRemoved(Raft raft, Placement placement) {
-        return placement.getConfigIndex() >= raft.configurationIndex() && !names(placement);
+    /** Whether the group has left this node since that configuration. Being added again takes a newer one. */
+    boolean isRemoved(int group, long configurationIndex) {
+        Placement placement = context.layout.placement(group);
+        return placement != null && placement.getConfigIndex() >= configurationIndex && !names(placement);
     }
 
     private boolean names(Placement placement) {

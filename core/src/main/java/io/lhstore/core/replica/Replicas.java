@@ -30,10 +30,10 @@ public final class Replicas {
     final Machine.Loader loader;
     final Tuning tuning;
     final SnapshotSender sender;
+    final Mover mover;
 
     private final Context context;
     private final SnapshotReceiver receiver;
-    private final Mover mover;
     private final Period heartbeat;
     private final long backlogLimit;
 

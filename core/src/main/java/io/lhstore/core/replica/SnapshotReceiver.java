@@ -93,7 +93,10 @@ final class SnapshotReceiver {
         boolean bucket = Groups.isBucket(replica.group());
         boolean busy = !installs.containsKey(replica.group())
                 && installs.size() >= 2 * context.settings.get(Setting.SNAPSHOTS_AT_ONCE);
+        // A member that missed the group's move could otherwise revive it on emptied former members.
+        boolean outdated = replicas.mover.isRemoved(replica.group(), point.getConfigurationIndex());
         if (useless
+                || outdated
                 || (bucket && (busy || diskFull))
                 || (bucket && replicas.claiming(Range.of(replica.group(), offer.getLevel()), replica) != null)) {
             return false;
