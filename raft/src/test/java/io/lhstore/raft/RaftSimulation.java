@@ -1,0 +1,303 @@
+package io.lhstore.raft;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.wire.Configuration;
+import io.lhstore.protocol.wire.LogEntry;
+import io.lhstore.protocol.wire.LogPoint;
+import io.lhstore.protocol.wire.RaftState;
+import io.lhstore.raft.SimulatedReplica.Disk;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * One group under a scheduler with no notion of time: each step picks any enabled action, with weights drawn from the
+ * seed. That reaches orders which a network with plausible delays almost never produces.
+ */
+final class RaftSimulation {
+    private static final int STEPS = 4000;
+    private static final int HEALING_ROUNDS = 1000;
+
+    private record Packet(int from, int to, Consumer<SimulatedReplica> delivery) {}
+
+    final SplittableRandom random;
+    final Map<String, Integer> counts = new TreeMap<>();
+
+    private final boolean trustEveryDisk;
+    private final List<SimulatedReplica> replicas = new ArrayList<>();
+    private final List<Consumer<SimulatedReplica>> actions = new ArrayList<>();
+    private final List<Packet> network = new ArrayList<>();
+    private final List<Packet> delayed = new ArrayList<>();
+    private final Map<Integer, Disk> copies = new HashMap<>();
+    private final Map<Long, Leader> leaders = new HashMap<>();
+    private final List<LogEntry> committed = new ArrayList<>();
+    private Configuration configuration;
+    private long configurationIndex;
+    private SimulatedReplica forgetful;
+    private int cutOff;
+    private int proposals;
+
+    /** With {@code trustEveryDisk} this is plain Raft. */
+    RaftSimulation(long seed, boolean trustEveryDisk) {
+        this.random = new SplittableRandom(seed);
+        this.trustEveryDisk = trustEveryDisk;
+        int voters = random.nextInt(4) == 0 ? random.nextInt(4, 6) : 3;
+        Configuration.Builder first = Configuration.newBuilder();
+        for (int id = 1; id <= voters; id++) {
+            first.addVoters(id);
+        }
+        configuration = first.build();
+        RaftState born = RaftState.newBuilder()
+                .setBase(LogPoint.newBuilder().setConfiguration(configuration))
+                .build();
+        for (int id = 1, nodes = voters + random.nextInt(3); id <= nodes; id++) {
+            replicas.add(new SimulatedReplica(id, id <= voters ? new Disk(born, false) : Disk.EMPTY, this));
+            copies.put(id, replicas.getLast().disk);
+        }
+        drawActions();
+    }
+
+    private void drawActions() {
+        often(400, replica -> deliver(network, random.nextInt(8) == 0 ? network.size() : 3));
+        often(200, replica -> replica.sync(random.nextBoolean() ? Integer.MAX_VALUE : 1));
+        often(100, replica -> replica.raft.flush());
+        often(60, this::tick);
+        often(40, this::finishInstall);
+        often(40, leading((replica, leader) -> propose(leader)));
+        often(40, leading((replica, leader) -> replica.read()));
+        sometimes(40, leading(this::reconfigure));
+        sometimes(6, leading(this::handOver));
+        sometimes(10, SimulatedReplica::checkpoint);
+        sometimes(10, replica -> replica.raft.dropTail());
+        sometimes(10, this::discardIfRemoved);
+        sometimes(20, replica -> take(network, network.size()));
+        sometimes(20, replica -> delay(random.nextBoolean()));
+        sometimes(10, replica -> deliver(delayed, delayed.size()));
+        sometimes(3, replica -> cutOff = random.nextInt(3) == 0 ? 0 : cutOff ^ 1 << replica.id);
+        sometimes(4, replica -> replica.clock += 2 * SimulatedReplica.TUNING.electionMillis());
+        sometimes(2, replica -> replica.fit = random.nextInt(4) > 0);
+        sometimes(3, SimulatedReplica::crash);
+        sometimes(3, replica -> copies.put(replica.id, replica.disk));
+        sometimes(3, this::rollBack);
+    }
+
+    void run() {
+        for (int step = 0; step < STEPS; step++) {
+            actions.get(random.nextInt(actions.size())).accept(replicas.get(random.nextInt(replicas.size())));
+            settle();
+        }
+        heal();
+    }
+
+    private void heal() {
+        cutOff = 0;
+        replicas.forEach(replica -> replica.fit = true);
+        long before = lastApplied();
+        for (int round = 0; round < HEALING_ROUNDS; round++) {
+            for (SimulatedReplica replica : replicas) {
+                tick(replica);
+                finishInstall(replica);
+                replica.sync(Integer.MAX_VALUE);
+                discardIfRemoved(replica);
+                if (lastApplied() == before && replica.raft.leading() != null) {
+                    propose(replica.raft.leading());
+                }
+            }
+            for (int left = network.size(); left > 0; left--) {
+                deliver(network, 1);
+                settle();
+            }
+            if (members().stream()
+                    .map(id -> replicas.get(id - 1).raft)
+                    .allMatch(raft -> raft.isProven() && raft.applied() > before)) {
+                return;
+            }
+        }
+        Invariant.PROGRESS_AFTER_HEALING.check(false, this::describe);
+    }
+
+    private void settle() {
+        for (SimulatedReplica replica : replicas) {
+            if (trustEveryDisk && !replica.raft.isProven()) {
+                replica.raft.trust();
+            }
+            replica.settle();
+            Leader leader = replica.raft.leading();
+            if (leader != null) {
+                Leader first = leaders.putIfAbsent(replica.raft.term(), leader);
+                Invariant.ONE_LEADER_PER_TERM.check(first == null || first == leader, this::describe);
+            }
+        }
+        if (forgetful != null && forgetful.raft.isProven()) {
+            count("old disks proven again");
+            forgetful = null;
+        }
+    }
+
+    void applied(SimulatedReplica replica, LogEntry entry) {
+        long index = replica.raft.applied();
+        if (index > committed.size()) {
+            committed.add(entry);
+            count(entry.getPayloadCase().toString());
+            if (entry.hasConfiguration()) {
+                configuration = entry.getConfiguration();
+                configurationIndex = index;
+            }
+        }
+        LogEntry first = committed.get((int) index - 1);
+        Invariant.ONE_ENTRY_PER_INDEX.check(
+                first.equals(entry), () -> "replica " + replica.id + " at " + index + ": " + entry + "after " + first);
+    }
+
+    long lastApplied() {
+        return committed.size();
+    }
+
+    void send(int from, int to, Consumer<SimulatedReplica> delivery) {
+        network.add(new Packet(from, to, delivery));
+    }
+
+    void later(SimulatedReplica replica, Runnable action) {
+        send(replica.id, replica.id, self -> action.run());
+    }
+
+    void count(String event) {
+        counts.merge(event, 1, Integer::sum);
+    }
+
+    private void deliver(List<Packet> packets, int amongOldest) {
+        Packet packet = take(packets, amongOldest);
+        if (packet != null && (cutOff >> packet.from & 1) == (cutOff >> packet.to & 1)) {
+            packet.delivery.accept(replicas.get(packet.to - 1));
+        }
+    }
+
+    private Packet take(List<Packet> packets, int amongOldest) {
+        return packets.isEmpty() ? null : packets.remove(random.nextInt(Math.min(amongOldest, packets.size())));
+    }
+
+    private void delay(boolean alsoOnTime) {
+        Packet packet = take(network, network.size());
+        if (packet != null) {
+            delayed.add(packet);
+            if (alsoOnTime) {
+                network.add(packet);
+            }
+        }
+    }
+
+    private void tick(SimulatedReplica replica) {
+        replica.clock += SimulatedReplica.TUNING.heartbeatMillis();
+        replica.raft.tick();
+        if (replica.raft.leading() != null) {
+            replica.raft.leading().nudgeRound();
+        }
+    }
+
+    private void propose(Leader leader) {
+        if (!leader.isHandingOver()) {
+            leader.propose(ByteString.copyFromUtf8("command " + proposals++));
+        }
+    }
+
+    private void handOver(SimulatedReplica replica, Leader leader) {
+        List<Integer> voters = replica.raft.configuration().getVotersList();
+        int successor = voters.get(random.nextInt(voters.size()));
+        if (successor != replica.id) {
+            count("hand-overs");
+            leader.handOver(successor);
+        }
+    }
+
+    /** Any node takes its next step on the round from stranger to learner to voter to stranger. */
+    private void reconfigure(SimulatedReplica replica, Leader leader) {
+        Integer node = random.nextInt(replicas.size()) + 1;
+        List<Integer> voters = new ArrayList<>(replica.raft.configuration().getVotersList());
+        List<Integer> learners = new ArrayList<>(replica.raft.configuration().getLearnersList());
+        if (learners.remove(node)) {
+            voters.add(node);
+        } else if (!voters.remove(node)) {
+            learners.add(node);
+        }
+        if (leader.mayReconfigure() && voters.size() >= 3) {
+            leader.reconfigure(Configuration.newBuilder()
+                    .addAllVoters(voters)
+                    .addAllLearners(learners)
+                    .build());
+        }
+    }
+
+    private void finishInstall(SimulatedReplica replica) {
+        if (replica.finishInstall()) {
+            count("snapshots");
+        }
+    }
+
+    private void discardIfRemoved(SimulatedReplica replica) {
+        if (!replica.hollow
+                && !members().contains(replica.id)
+                && replica.raft.configurationIndex() <= configurationIndex) {
+            count("replicas discarded");
+            replica.discard();
+        }
+    }
+
+    /** The guarantee covers one old or empty disk at a time. */
+    private void rollBack(SimulatedReplica replica) {
+        if (forgetful == null || forgetful == replica) {
+            forgetful = replica;
+            replica.restart(random.nextInt(3) == 0 ? Disk.EMPTY : copies.get(replica.id));
+        }
+    }
+
+    private List<Integer> members() {
+        List<Integer> members = new ArrayList<>(configuration.getVotersList());
+        members.addAll(configuration.getLearnersList());
+        return members;
+    }
+
+    private void often(int weight, Consumer<SimulatedReplica> action) {
+        for (int i = random.nextInt(weight / 2, weight); i >= 0; i--) {
+            actions.add(action);
+        }
+    }
+
+    /** Left out of a third of the runs, since one kind of fault can hide what another would show. */
+    private void sometimes(int weight, Consumer<SimulatedReplica> action) {
+        if (random.nextInt(3) > 0) {
+            often(weight, action);
+        }
+    }
+
+    private static Consumer<SimulatedReplica> leading(BiConsumer<SimulatedReplica, Leader> action) {
+        return replica -> {
+            if (replica.raft.leading() != null) {
+                action.accept(replica, replica.raft.leading());
+            }
+        };
+    }
+
+    private String describe() {
+        StringBuilder text = new StringBuilder("committed through " + lastApplied() + ", members " + members());
+        for (SimulatedReplica replica : replicas) {
+            Raft raft = replica.raft;
+            text.append("%n%d: term %d, leader %d, applied %d of %d, voters %s, learners %s%s%s"
+                    .formatted(
+                            replica.id,
+                            raft.term(),
+                            raft.leaderId(),
+                            raft.applied(),
+                            raft.lastIndex(),
+                            raft.configuration().getVotersList(),
+                            raft.configuration().getLearnersList(),
+                            raft.isProven() ? "" : ", unproven",
+                            replica.hollow ? ", hollow" : ""));
+        }
+        return text.toString();
+    }
+}

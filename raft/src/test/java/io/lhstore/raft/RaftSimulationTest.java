@@ -1,0 +1,42 @@
+package io.lhstore.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class RaftSimulationTest {
+    /** A soak sets -Dseeds. */
+    private static final long SEEDS = Long.getLong("seeds", 5000);
+
+    @Test
+    void everyInvariantHolds() {
+        Map<String, Integer> counts = new TreeMap<>();
+        for (long seed = 0; seed < SEEDS; seed++) {
+            RaftSimulation simulation = new RaftSimulation(seed, false);
+            assertThat(catchThrowable(simulation::run)).as("seed %d", seed).isNull();
+            simulation.counts.forEach((event, count) -> counts.merge(event, count, Integer::sum));
+        }
+        assertThat(counts)
+                .containsKeys(
+                        "COMMAND",
+                        "CONFIGURATION",
+                        "MARKER",
+                        "reads",
+                        "snapshots",
+                        "hand-overs",
+                        "replicas discarded",
+                        "old disks proven again");
+    }
+
+    @Test
+    void plainRaftLosesCommittedEntriesToOldDisks() {
+        assertThat(LongStream.range(0, SEEDS)
+                        .mapToObj(seed -> catchThrowable(new RaftSimulation(seed, true)::run))
+                        .anyMatch(failure -> String.valueOf(failure).contains(Invariant.ONE_ENTRY_PER_INDEX.name())))
+                .isTrue();
+    }
+}

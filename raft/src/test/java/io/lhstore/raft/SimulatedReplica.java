@@ -1,0 +1,201 @@
+package io.lhstore.raft;
+
+import io.lhstore.protocol.wire.LogEntry;
+import io.lhstore.protocol.wire.LogPoint;
+import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.protocol.wire.RaftState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/** A replica with its host: a disk that syncs when the simulation says, and a state machine that is only an index. */
+final class SimulatedReplica implements Host {
+    static final Tuning TUNING = new Tuning(10, 100, 40);
+
+    record Disk(RaftState state, boolean hollow) {
+        static final Disk EMPTY = new Disk(RaftState.getDefaultInstance(), true);
+    }
+
+    private record Unsynced(UnaryOperator<Disk> write, Runnable action) {}
+
+    private record Read(Leader leader, long round, long appliedAnywhere) {}
+
+    final int id;
+    Disk disk;
+    Raft raft;
+    boolean hollow;
+    boolean fit = true;
+    long clock;
+
+    private final RaftSimulation simulation;
+    private final Deque<Unsynced> unsynced = new ArrayDeque<>();
+    private final List<Read> reads = new ArrayList<>();
+    private final Map<Integer, Long> transferEnds = new HashMap<>();
+    private LogPoint installing;
+
+    SimulatedReplica(int id, Disk disk, RaftSimulation simulation) {
+        this.id = id;
+        this.simulation = simulation;
+        restart(disk);
+    }
+
+    void restart(Disk from) {
+        disk = from;
+        hollow = from.hollow;
+        unsynced.clear();
+        reads.clear();
+        installing = null;
+        raft = new Raft(0, id, from.state, hollow, this, TUNING, simulation.random);
+    }
+
+    /** Some of the unsynced writes survive, but nobody hears of them. */
+    void crash() {
+        for (int kept = simulation.random.nextInt(unsynced.size() + 1); kept > 0; kept--) {
+            disk = unsynced.remove().write.apply(disk);
+        }
+        restart(disk);
+    }
+
+    /** Makes up to this many writes durable. */
+    void sync(int count) {
+        for (int left = Math.min(count, unsynced.size()); left > 0; left--) {
+            Unsynced next = unsynced.remove();
+            disk = next.write.apply(disk);
+            next.action.run();
+        }
+    }
+
+    void checkpoint() {
+        Disk now = new Disk(raft.state(), hollow);
+        write(old -> {
+            RaftState state = old.state;
+            Invariant.DISK_MATCHES_MEMORY.check(
+                    state.getTerm() == now.state.getTerm()
+                            && state.getVote() == now.state.getVote()
+                            && entriesAfter(state, now.state.getBase().getIndex())
+                                    .equals(now.state.getEntriesList()),
+                    () -> "replica " + id + " logged " + old + " but holds " + now);
+            return now;
+        });
+    }
+
+    private static List<LogEntry> entriesAfter(RaftState state, long index) {
+        return state.getEntriesList().subList((int) (index - state.getBase().getIndex()), state.getEntriesCount());
+    }
+
+    void discard() {
+        raft.hollow();
+        hollow = true;
+        installing = null;
+        write(old -> new Disk(old.state, true));
+    }
+
+    void beginInstall(int leader, long term, LogPoint point) {
+        boolean wanted = raft.hearLeader(leader, term)
+                && (hollow
+                        ? point.getIndex() >= raft.applied()
+                        : !raft.learnCommitted(point.getIndex(), point.getTerm()));
+        if (wanted) {
+            discard();
+            installing = point;
+        }
+    }
+
+    boolean finishInstall() {
+        if (installing == null) {
+            return false;
+        }
+        // The record goes first, so that the acknowledgement waits for it.
+        Disk[] installed = new Disk[1];
+        write(old -> installed[0]);
+        raft.restore(installing);
+        installed[0] = new Disk(raft.state(), false);
+        hollow = false;
+        installing = null;
+        return true;
+    }
+
+    void read() {
+        Leader leader = raft.leading();
+        reads.add(new Read(leader, leader.nextRound(), simulation.lastApplied()));
+    }
+
+    /** What an owner does after every call. */
+    void settle() {
+        for (LogEntry entry = raft.nextCommitted(); entry != null; entry = raft.nextCommitted()) {
+            simulation.applied(this, entry);
+        }
+        reads.removeIf(read -> read.leader != raft.leading() || isAnswered(read));
+    }
+
+    private boolean isAnswered(Read read) {
+        if (!read.leader.isCurrent() || read.leader.confirmedRound() < read.round) {
+            return false;
+        }
+        Invariant.CONFIRMED_READS_ARE_FRESH.check(
+                raft.applied() >= read.appliedAnywhere,
+                () -> "replica " + id + " read at " + raft.applied() + " after " + read.appliedAnywhere);
+        simulation.count("reads");
+        return true;
+    }
+
+    @Override
+    public long now() {
+        return clock;
+    }
+
+    @Override
+    public void send(int node, RaftMessage message) {
+        simulation.send(id, node, receiver -> receiver.raft.receive(id, message));
+    }
+
+    @Override
+    public void logVote(long term, int vote) {
+        write(old -> new Disk(old.state.toBuilder().setTerm(term).setVote(vote).build(), old.hollow));
+    }
+
+    @Override
+    public void logEntries(long first, List<LogEntry> entries) {
+        write(old -> {
+            List<LogEntry> kept = old.state.getEntriesList().subList(0, (int)
+                    (first - 1 - old.state.getBase().getIndex()));
+            RaftState.Builder state = old.state.toBuilder().clearEntries();
+            return new Disk(state.addAllEntries(kept).addAllEntries(entries).build(), old.hollow);
+        });
+    }
+
+    @Override
+    public void afterSync(Runnable action) {
+        unsynced.add(new Unsynced(UnaryOperator.identity(), action));
+    }
+
+    @Override
+    public void snapshotNeeded(int node) {
+        // Like a node, it has one transfer at a time under way to a replica.
+        if (clock < transferEnds.getOrDefault(node, 0L)) {
+            return;
+        }
+        transferEnds.put(node, clock + TUNING.electionMillis());
+        simulation.later(this, () -> {
+            if (raft.leading() != null) {
+                raft.leading().snapshotStarted(node);
+                long term = raft.term();
+                LogPoint point = raft.appliedPoint();
+                simulation.send(id, node, receiver -> receiver.beginInstall(id, term, point));
+            }
+        });
+    }
+
+    @Override
+    public boolean fitToLead() {
+        return fit;
+    }
+
+    private void write(UnaryOperator<Disk> write) {
+        unsynced.add(new Unsynced(write, () -> {}));
+    }
+}

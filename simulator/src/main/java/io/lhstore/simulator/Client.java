@@ -1,0 +1,98 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.MILLI;
+
+import io.lhstore.bench.history.History;
+import io.lhstore.client.engine.Engine;
+import io.lhstore.client.engine.Options;
+import io.lhstore.client.engine.Transport;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.world.Dice;
+import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Latency;
+import io.lhstore.simulator.world.Loop;
+import io.lhstore.simulator.world.Wires;
+import io.lhstore.simulator.world.Wires.Port;
+import io.lhstore.simulator.world.World;
+import java.util.concurrent.CompletableFuture;
+
+/** A process that runs the production client {@link Engine}. */
+final class Client implements Wires.Endpoint, Transport {
+    final Engine engine;
+    final History history;
+    final World world;
+    final Loop loop;
+    final Port port;
+
+    private final Cluster cluster;
+    private final String name;
+    /** A dead process refuses connections; a machine without power says nothing. */
+    private final boolean seesRefusals;
+
+    private long alarm = Long.MAX_VALUE;
+
+    Client(Cluster cluster, History history, String name, Options options) {
+        this.cluster = cluster;
+        this.history = history;
+        this.name = name;
+        this.world = cluster.world;
+        Dice dice = world.newDice();
+        this.engine = new Engine(cluster.addresses(), options, dice.nextLong(), this);
+        this.loop = new Loop(world, dice, Latency.steady(20), this::flush);
+        this.port = cluster.wires.attach(name, this);
+        this.seesRefusals = dice.nextBoolean();
+    }
+
+    /** Every use of the engine starts from here. */
+    void submit(Runnable input) {
+        loop.submit(() -> {
+            engine.tick(world.now() / MILLI);
+            input.run();
+        });
+    }
+
+    /** Completes on this client's thread, or never if the client dies. */
+    CompletableFuture<Void> sleep(long duration) {
+        CompletableFuture<Void> woken = new CompletableFuture<>();
+        world.after(duration, () -> submit(() -> woken.complete(null)));
+        return woken;
+    }
+
+    private void flush() {
+        engine.flush();
+        long due = engine.nextTick();
+        if (due < alarm) {
+            alarm = due;
+            world.after(Math.max(1, due * MILLI - world.now()), () -> {
+                if (alarm == due) {
+                    submit(() -> alarm = Long.MAX_VALUE);
+                }
+            });
+        }
+    }
+
+    @Override
+    public void send(String address, Frame frame) {
+        cluster.wires.send(port, address, frame);
+        if (seesRefusals && !cluster.host(address).isUp()) {
+            world.after(MILLI, () -> submit(() -> engine.disconnected(address, "connection refused")));
+        }
+    }
+
+    @Override
+    public void close(String address) {}
+
+    @Override
+    public String name() {
+        return name;
+    }
+
+    @Override
+    public void arrive(Port from, Frame frame) {
+        for (Response response : frame.getResponsesList()) {
+            history.forwarded(name, response.getForwards());
+        }
+        submit(() -> engine.receive(((Host) from.endpoint()).self().getAddress(), frame));
+    }
+}

@@ -1,0 +1,157 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.MILLI;
+import static io.lhstore.simulator.world.World.SECOND;
+
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.NodeInfo;
+import io.lhstore.protocol.wire.Parameters;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.world.Dice;
+import io.lhstore.simulator.world.Hardware;
+import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Violation;
+import io.lhstore.simulator.world.Wires;
+import io.lhstore.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** The machines of one run, as an operator sees them. */
+final class Cluster {
+    private static final int SEEDS = 3;
+    private static final long POLL = 150 * MILLI;
+
+    final World world;
+    final Wires wires;
+    final Probe probe;
+    /** The newest table that any node has shown the operator. */
+    final Layout layout = new Layout();
+
+    private final Dice dice;
+    private final Settings settings;
+    private final Supplier<Hardware> hardware;
+    private final List<Host> hosts = new ArrayList<>();
+    private final List<Host> spared = new ArrayList<>();
+
+    Cluster(World world, Settings settings, Supplier<Hardware> hardware) {
+        this.world = world;
+        this.wires = new Wires(world);
+        this.probe = new Probe(wires);
+        this.dice = world.newDice();
+        this.settings = settings;
+        this.hardware = hardware;
+    }
+
+    /** Starts a node, which joins by itself if the cluster exists. */
+    Host add(Member.Role role) {
+        int number = hosts.size() + 1;
+        Member self = Member.newBuilder()
+                .setAddress(address(number))
+                .setMachine("machine-" + number)
+                .setRole(role)
+                .build();
+        List<String> seeds = IntStream.rangeClosed(1, Math.max(SEEDS, Math.min(number, 8)))
+                .mapToObj(Cluster::address)
+                .toList();
+        Host host = new Host(world, wires, self, seeds, settings, hardware.get());
+        hosts.add(host);
+        host.start();
+        return host;
+    }
+
+    private static String address(int number) {
+        return "n" + number + ":7400";
+    }
+
+    /** Makes a cluster of the nodes so far, and returns once the first has agreed. */
+    void init(Parameters.Builder parameters) {
+        AdminRequest.Init.Builder init =
+                AdminRequest.Init.newBuilder().setParameters(parameters.setCluster(dice.nextLong() | 1));
+        for (Host host : hosts) {
+            init.addMembers(host.self().toBuilder().setId(init.getMembersCount() + 1));
+        }
+        List<Response> answers = new ArrayList<>();
+        probe.ask(
+                hosts.getFirst(),
+                Request.newBuilder().setAdmin(AdminRequest.newBuilder().setInit(init)),
+                answers::add);
+        world.runUntil(() -> !answers.isEmpty(), 10 * SECOND);
+        Violation.unless(
+                !answers.isEmpty() && answers.getFirst().getCode() == Response.Code.OK, () -> "init got " + answers);
+        followTable();
+        world.runUntil(() -> layout.version() > 0, 10 * SECOND);
+    }
+
+    private void followTable() {
+        probe.ask(
+                dice.pick(hosts),
+                Request.newBuilder()
+                        .setFetchTable(Request.FetchTable.newBuilder().setSince(layout.version())),
+                response -> layout.apply(response.getTable()));
+        world.after(POLL, this::followTable);
+    }
+
+    void admin(Host host, AdminRequest.Builder request) {
+        probe.ask(host, Request.newBuilder().setAdmin(request), response -> {});
+    }
+
+    /** Counts the host as gone, unless too few would then be left to hold every replica. */
+    boolean spare(Host host) {
+        long others = hosts.stream()
+                .filter(other -> other.self().getRole() == Member.Role.ANY && !other.equals(host))
+                .filter(other -> !spared.contains(other))
+                .count();
+        return others >= layout.parameters().getReplicas() && spared.add(host);
+    }
+
+    List<Host> hosts() {
+        return List.copyOf(hosts);
+    }
+
+    List<Host> running() {
+        return hosts.stream().filter(Host::isUp).toList();
+    }
+
+    List<String> addresses() {
+        return hosts.stream().map(host -> host.self().getAddress()).toList();
+    }
+
+    Host host(int id) {
+        return host(Objects.requireNonNull(layout.member(id)).getAddress());
+    }
+
+    Host host(String address) {
+        return hosts.get(Integer.parseInt(address.substring(1, address.indexOf(':'))) - 1);
+    }
+
+    /** The table's entry for the host, once it has joined. */
+    Optional<Member> member(Host host) {
+        return layout.members().stream()
+                .filter(member -> member.getAddress().equals(host.self().getAddress()))
+                .reduce((older, newer) -> newer);
+    }
+
+    /** The running node that leads the group in the highest term. */
+    Optional<Host> leader(int group) {
+        Host leader = null;
+        long term = 0;
+        for (Host host : running()) {
+            NodeInfo info = host.inspect();
+            for (NodeInfo.Replica replica : info.getReplicasList()) {
+                if (replica.getGroup() == group && info.getLeadsList().contains(group) && replica.getTerm() > term) {
+                    leader = host;
+                    term = replica.getTerm();
+                }
+            }
+        }
+        return Optional.ofNullable(leader);
+    }
+}

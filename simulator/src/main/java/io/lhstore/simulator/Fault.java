@@ -1,0 +1,25 @@
+package io.lhstore.simulator;
+
+/** What can go wrong. Each run draws a subset, since one kind of fault can hide what another would show. */
+enum Fault {
+    /** Frames are lost, doubled, late and out of order. */
+    BAD_WEATHER,
+    /** Both ways or one way; frames are lost, or all arrive when it ends. */
+    PARTITION,
+    PAUSE,
+    CRASH,
+    /** Every node at once. */
+    POWER_LOSS,
+    /** An append fails with nothing, part or all of it on the disk. */
+    FAILED_WRITE,
+    FULL_DISK,
+    HUNG_DISK,
+    EMPTY_DISK,
+    OLD_DISK,
+    BIT_FLIP,
+    /** A machine never comes back. */
+    DESTRUCTION,
+    CLOCK,
+    WORKER_DEATH,
+    WORKER_PAUSE
+}

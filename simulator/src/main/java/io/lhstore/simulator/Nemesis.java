@@ -1,0 +1,215 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.MILLI;
+import static io.lhstore.simulator.world.World.SECOND;
+
+import io.lhstore.core.io.Workers.Lane;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.simulator.world.Clock;
+import io.lhstore.simulator.world.Dice;
+import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Latency;
+import io.lhstore.simulator.world.MemoryLog;
+import io.lhstore.simulator.world.Wires;
+import io.lhstore.simulator.world.Wires.Port;
+import io.lhstore.simulator.world.Wires.Weather;
+import io.lhstore.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Causes faults: at random times, and from ambush, just as some node takes a delicate step. */
+final class Nemesis {
+    private static final long HOUR_MILLIS = 3_600_000;
+
+    private final Cluster cluster;
+    private final World world;
+    private final Wires wires;
+    private final Dice dice;
+    private final Scenario scenario;
+    private final Workload workload;
+    private final Weather usualWeather;
+    private final DiskLoss diskLoss;
+    private final List<Fault> faults;
+    private final List<Runnable> repairs = new ArrayList<>();
+    private @Nullable Step ambush;
+    private boolean healed;
+
+    Nemesis(Cluster cluster, Scenario scenario, Workload workload, Weather usualWeather) {
+        this.cluster = cluster;
+        this.world = cluster.world;
+        this.wires = cluster.wires;
+        this.dice = world.newDice();
+        this.scenario = scenario;
+        this.workload = workload;
+        this.usualWeather = usualWeather;
+        this.diskLoss = new DiskLoss(cluster);
+        this.faults = List.copyOf(scenario.faults());
+    }
+
+    void start() {
+        if (faults.contains(Fault.OLD_DISK)) {
+            diskLoss.keepCopying();
+        }
+        if (!faults.isEmpty()) {
+            wires.tap(this::watch);
+            world.after(gap(), this::act);
+        }
+    }
+
+    /** Ends every fault but a machine's destruction. */
+    void heal() {
+        healed = true;
+        ambush = null;
+        world.trace("nemesis", () -> "** heals everything");
+        List.copyOf(repairs).forEach(this::repair);
+        cluster.hosts().forEach(Host::start);
+        keepTrusting();
+    }
+
+    private void keepTrusting() {
+        diskLoss.trustSurvivors();
+        world.after(2 * SECOND, this::keepTrusting);
+    }
+
+    private long gap() {
+        return dice.nextLong(2 * scenario.faultGap());
+    }
+
+    private void act() {
+        if (healed) {
+            return;
+        }
+        if (dice.nextBoolean()) {
+            ambush = dice.pick(List.of(Step.values()));
+        } else {
+            strike(victim());
+        }
+        world.after(gap(), this::act);
+    }
+
+    private Frame watch(Port from, Port to, Frame frame) {
+        if (ambush != null && ambush.isIn(frame) && dice.nextBoolean()) {
+            world.note("nemesis", "ambush at " + ambush.name().toLowerCase(Locale.ROOT));
+            ambush = null;
+            for (int i = dice.between(1, 2); i > 0; i--) {
+                Host host = (dice.nextBoolean() ? from : to).endpoint() instanceof Host end ? end : victim();
+                world.after(dice.scaled(1, 10 * MILLI), () -> strike(host));
+            }
+        }
+        return frame;
+    }
+
+    private Host victim() {
+        Host any = dice.pick(cluster.hosts());
+        return dice.chance(0.3)
+                ? cluster.leader(dice.oneOf(Groups.CONTROL, Groups.ORACLE, 0)).orElse(any)
+                : any;
+    }
+
+    private void strike(Host host) {
+        if (healed || host.isDestroyed()) {
+            return;
+        }
+        Fault fault = dice.pick(faults);
+        Runnable repair = cause(fault, host);
+        if (repair != null) {
+            world.note(host.name(), "fault " + fault.name().toLowerCase(Locale.ROOT));
+            Runnable traced = () -> {
+                world.trace(host.name(), () -> "** end of " + fault);
+                repair.run();
+            };
+            repairs.add(traced);
+            long duration = dice.nextBoolean() ? dice.scaled(MILLI, SECOND) : dice.scaled(SECOND / 2, 5 * SECOND);
+            world.after(duration, () -> repair(traced));
+        }
+    }
+
+    private void repair(Runnable repair) {
+        if (repairs.remove(repair)) {
+            repair.run();
+        }
+    }
+
+    /** Returns what ends the fault, or null if it can't happen now. */
+    private @Nullable Runnable cause(Fault fault, Host host) {
+        return switch (fault) {
+            case BAD_WEATHER -> badWeather();
+            case PARTITION -> partition(host);
+            case PAUSE -> host.pause();
+            case CRASH -> {
+                host.crash();
+                yield host::start;
+            }
+            case POWER_LOSS -> {
+                cluster.hosts().forEach(Host::crash);
+                yield () -> cluster.hosts().forEach(each -> world.after(dice.nextLong(300 * MILLI), each::start));
+            }
+            case FAILED_WRITE -> {
+                host.disk().log().failNextAppend(dice.pick(List.of(MemoryLog.Failure.values())));
+                yield host::cancelWriteFailures;
+            }
+            case FULL_DISK -> fill(dice.chance(0.3) ? cluster.hosts() : List.of(host));
+            case HUNG_DISK -> {
+                List<Lane> all = List.of(Lane.values());
+                host.hang(dice.nextBoolean() ? all : List.of(dice.pick(all)));
+                yield () -> host.hang(List.of());
+            }
+            case EMPTY_DISK, OLD_DISK, BIT_FLIP, DESTRUCTION -> diskLoss.strike(fault, host) ? host::start : null;
+            case CLOCK -> upset(host.clock());
+            case WORKER_DEATH -> workload.kill(dice);
+            case WORKER_PAUSE -> workload.pause(dice);
+        };
+    }
+
+    private Runnable badWeather() {
+        Latency late = new Latency(usualWeather.latency().usual(), dice.oneOf(0, 5, 30) / 100.0, 3 * SECOND);
+        wires.setWeather(new Weather(dice.oneOf(0, 3, 25) / 100.0, dice.oneOf(0, 5, 25) / 100.0, late));
+        return () -> wires.setWeather(usualWeather);
+    }
+
+    private Runnable partition(Host host) {
+        List<Port> side = new ArrayList<>(List.of(host.port()));
+        List<Port> rest = new ArrayList<>();
+        double joining = dice.oneOf(0, 0, 30) / 100.0;
+        double bridging = dice.oneOf(0, 0, 50) / 100.0;
+        boolean clientsReachAll = dice.nextBoolean();
+        for (Port port : wires.ports()) {
+            boolean spared = clientsReachAll && !(port.endpoint() instanceof Host);
+            if (!side.contains(port) && !spared && !dice.chance(bridging)) {
+                (dice.chance(joining) ? side : rest).add(port);
+            }
+        }
+        boolean holding = dice.chance(0.3);
+        int ways = dice.oneOf(1, 2, 3, 3, 3);
+        List<Wires.Cut> cuts = new ArrayList<>();
+        if ((ways & 1) != 0) {
+            cuts.add(wires.cut(side, rest, holding));
+        }
+        if ((ways & 2) != 0) {
+            cuts.add(wires.cut(rest, side, holding));
+        }
+        return () -> cuts.forEach(Wires.Cut::repair);
+    }
+
+    private Runnable fill(List<Host> hosts) {
+        List<MemoryLog> logs = hosts.stream().map(host -> host.disk().log()).toList();
+        logs.forEach(log -> log.setFull(true));
+        return () -> logs.forEach(log -> log.setFull(false));
+    }
+
+    private Runnable upset(Clock clock) {
+        long shift = dice.scaled(10, 5 * HOUR_MILLIS) * dice.oneOf(-1, 1);
+        switch (dice.between(0, 2)) {
+            case 0 -> clock.shiftWall(shift);
+            case 1 -> clock.skip(dice.scaled(10, 60_000));
+            default -> clock.setRate(dice.oneOf(0, 20, 80, 130, 500));
+        }
+        return () -> {
+            clock.setRate(100);
+            clock.correctWall();
+        };
+    }
+}

@@ -1,0 +1,77 @@
+package io.lhstore.simulator;
+
+import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.simulator.world.Dice;
+import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.World;
+import java.util.List;
+
+/** Adds, drains and removes nodes under load, and moves the oracle on as a restore does. None of this is a fault. */
+final class Operator {
+    private static final int MOST_ADDED = 3;
+
+    private final Cluster cluster;
+    private final Scenario scenario;
+    private final Dice dice;
+    private final long end;
+
+    Operator(Cluster cluster, Scenario scenario) {
+        this.cluster = cluster;
+        this.scenario = scenario;
+        this.dice = cluster.world.newDice();
+        this.end = cluster.world.now() + scenario.duration();
+    }
+
+    void start() {
+        cluster.world.after(dice.nextLong(2 * scenario.operationGap()), () -> {
+            if (cluster.world.now() < end) {
+                act();
+                start();
+            }
+        });
+    }
+
+    /** A group that has no other node to turn to keeps a dead member until it is given up. */
+    void keepRemovingTheDead() {
+        for (Member member : cluster.layout.members()) {
+            if (member.getState() != Member.State.REMOVED
+                    && cluster.host(member.getId()).isDestroyed()) {
+                cluster.admin(
+                        dice.pick(cluster.hosts()), AdminRequest.newBuilder().setRemove(member.getId()));
+            }
+        }
+        cluster.world.after(3 * World.SECOND, this::keepRemovingTheDead);
+    }
+
+    private void act() {
+        Host asked = dice.pick(cluster.hosts());
+        List<Member> members = List.copyOf(cluster.layout.members());
+        Member member = members.stream()
+                .filter(any -> any.getState() != Member.State.REMOVED && mayRemove(any))
+                .findFirst()
+                .orElseGet(() -> dice.pick(members));
+        int choice = dice.between(1, 10);
+        if (choice <= 4 && cluster.hosts().size() < scenario.nodes().size() + MOST_ADDED) {
+            cluster.world.note(cluster.add(Member.Role.ANY).name(), "nodes added");
+        } else if (choice == 10) {
+            long ahead = Timestamps.ofMillis(asked.clock().wallMillis() + dice.scaled(1, 100_000));
+            cluster.admin(asked, AdminRequest.newBuilder().setAdvanceOracle(ahead));
+        } else if (mayRemove(member)) {
+            cluster.world.note("operator", "removals asked for");
+            cluster.admin(asked, AdminRequest.newBuilder().setRemove(member.getId()));
+        } else if (cluster.spare(cluster.host(member.getId()))) {
+            cluster.world.note("operator", "drains asked for");
+            cluster.admin(asked, AdminRequest.newBuilder().setDrain(member.getId()));
+        }
+    }
+
+    private boolean mayRemove(Member member) {
+        Host host = cluster.host(member.getId());
+        return host.isDestroyed()
+                || (member.getState() == Member.State.DRAINING
+                        && host.isUp()
+                        && host.inspect().getReplicasCount() == 0);
+    }
+}

@@ -1,0 +1,200 @@
+package io.lhstore.simulator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.bench.history.Attempt;
+import io.lhstore.client.CommitUnknownException;
+import io.lhstore.client.Outcome;
+import io.lhstore.client.engine.Engine;
+import io.lhstore.client.engine.Txn;
+import io.lhstore.client.engine.Writes;
+import io.lhstore.client.testing.Crashes.Stage;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.world.FrameText;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One snapshot or attempt, told to the history checker as it goes. Keys are written row/column; reads come first. */
+final class Recorded {
+    private final Client client;
+    private final Txn txn;
+    private final Attempt attempt;
+    private final Writes writes = new Writes();
+    private @Nullable CompletableFuture<Long> start;
+
+    private Recorded(Client client, Txn txn, Attempt attempt) {
+        this.client = client;
+        this.txn = txn;
+        this.attempt = attempt;
+    }
+
+    static Recorded begin(Client client, boolean rerunnable) {
+        Txn txn = rerunnable ? client.engine.beginRerunnable() : client.engine.begin();
+        return new Recorded(client, txn, client.history.begin(client.name()));
+    }
+
+    static CompletableFuture<Recorded> at(Client client, long timestamp) {
+        return client.engine.snapshotAt(timestamp).thenApply(txn -> {
+            Recorded snapshot = new Recorded(client, txn, client.history.beginAt(client.name(), timestamp));
+            snapshot.start = txn.start();
+            return snapshot;
+        });
+    }
+
+    static ByteString encode(String key) {
+        int slash = key.indexOf('/');
+        return Keys.encode(
+                key.substring(0, slash).getBytes(UTF_8),
+                key.substring(slash + 1).getBytes(UTF_8));
+    }
+
+    CompletableFuture<Long> start() {
+        if (start == null) {
+            start = txn.start().thenApply(timestamp -> {
+                attempt.started(timestamp);
+                return timestamp;
+            });
+        }
+        return start;
+    }
+
+    /** The keys that are present. */
+    CompletableFuture<Map<String, String>> get(List<String> keys) {
+        return start().thenCompose(
+                        started -> txn.get(keys.stream().map(Recorded::encode).toList()))
+                .thenApply(values -> {
+                    Map<String, String> present = new TreeMap<>();
+                    for (int i = 0; i < keys.size(); i++) {
+                        String key = keys.get(i);
+                        values.get(i).ifPresent(value -> present.put(key, value.toStringUtf8()));
+                        attempt.read(key, present.get(key));
+                    }
+                    return present;
+                });
+    }
+
+    CompletableFuture<List<Map.Entry<String, String>>> list(String prefix, int pageSize) {
+        return pages(encode(prefix), encode(prefix), pageSize, new ArrayList<>())
+                .thenApply(entries -> {
+                    attempt.listed(prefix, entries);
+                    return entries;
+                });
+    }
+
+    CompletableFuture<List<Map.Entry<String, String>>> scan(int pageSize) {
+        return pages(ByteString.EMPTY, Keys.startOf(0), pageSize, new ArrayList<>())
+                .thenApply(entries -> {
+                    attempt.scanned(entries);
+                    return entries;
+                });
+    }
+
+    private CompletableFuture<List<Map.Entry<String, String>>> pages(
+            ByteString prefix, ByteString from, int pageSize, List<Map.Entry<String, String>> entries) {
+        return start().thenCompose(started -> txn.scan(prefix, from, pageSize)).thenCompose(page -> {
+            for (Response.Entry entry : page.entries()) {
+                entries.add(Map.entry(
+                        FrameText.key(entry.getKey()), entry.getValue().toStringUtf8()));
+            }
+            return page.resume().isEmpty()
+                    ? CompletableFuture.completedFuture(entries)
+                    : pages(prefix, page.resume(), pageSize, entries);
+        });
+    }
+
+    /** A null value deletes. */
+    Recorded write(String key, @Nullable String value) {
+        attempt.write(key, value);
+        if (value == null) {
+            writes.delete(encode(key));
+        } else {
+            writes.put(encode(key), ByteString.copyFromUtf8(value));
+        }
+        return this;
+    }
+
+    CompletableFuture<Long> commit() {
+        return start().thenCompose(started -> {
+            attempt.committing();
+            return txn.commit(writes).whenComplete((timestamp, failure) -> {
+                if (failure == null) {
+                    attempt.committed(timestamp);
+                } else {
+                    failed(failure);
+                }
+                trace(
+                        failure == null
+                                ? "committed at " + timestamp
+                                : Engine.cause(failure).toString());
+            });
+        });
+    }
+
+    CompletableFuture<Long> dieAt(Stage stage) {
+        return start().thenCompose(started -> {
+            attempt.committing();
+            return txn.dieAt(writes, stage).whenComplete((timestamp, failure) -> {
+                if (failure != null) {
+                    failed(failure);
+                } else if (timestamp == 0) {
+                    attempt.aborted();
+                } else {
+                    attempt.committed(timestamp);
+                }
+                trace(
+                        failure == null
+                                ? "died at " + stage
+                                : Engine.cause(failure).toString());
+            });
+        });
+    }
+
+    private void failed(Throwable failure) {
+        if (Engine.cause(failure) instanceof CommitUnknownException) {
+            attempt.unknown();
+        } else {
+            attempt.aborted();
+        }
+    }
+
+    /** Whether its commit has sent anything. */
+    boolean hasHandle() {
+        return txn.handle().isPresent();
+    }
+
+    /** Asks the primary for the outcome, through any client. */
+    CompletableFuture<Outcome> settle(Client asker) {
+        return asker.engine.outcome(txn.handle().orElseThrow()).thenApply(outcome -> {
+            if (outcome.committed()) {
+                attempt.committed(outcome.commitTimestamp());
+            } else {
+                attempt.aborted();
+            }
+            trace("has the outcome " + outcome);
+            return outcome;
+        });
+    }
+
+    /** The next attempt, if the engine allows one after this failure. */
+    CompletableFuture<Recorded> rerun(Throwable failure) {
+        attempt.close();
+        // The engine asks for the next start by itself, so the record must be open by then.
+        Attempt next = client.history.begin(client.name());
+        return txn.rerun(failure).thenApply(again -> new Recorded(client, again, next));
+    }
+
+    void close() {
+        txn.close();
+        attempt.close();
+    }
+
+    private void trace(String what) {
+        client.world.trace(client.name(), () -> "** " + attempt + " " + what);
+    }
+}

@@ -1,0 +1,148 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.MILLI;
+import static io.lhstore.simulator.world.World.SECOND;
+
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.wire.Member.Role;
+import io.lhstore.simulator.world.Dice;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What a seed decides before its run starts. Times are in microseconds.
+ *
+ * @param faultGap the mean time between two faults
+ * @param operationGap the mean time between two of the operator's actions
+ */
+record Scenario(
+        List<Role> nodes,
+        int replicas,
+        int initialBuckets,
+        long bucketBytes,
+        long retentionMillis,
+        Settings settings,
+        int rows,
+        int workers,
+        long duration,
+        int transactions,
+        Set<Fault> faults,
+        long faultGap,
+        long operationGap) {
+
+    static Scenario draw(Dice dice) {
+        int replicas = dice.chance(0.12) ? 5 : 3;
+        List<Role> nodes = new ArrayList<>(Collections.nCopies(replicas + dice.oneOf(0, 0, 1, 1, 2, 3), Role.ANY));
+        if (dice.chance(0.05)) {
+            nodes.addAll(0, Collections.nCopies(3, Role.CONTROL));
+        }
+        if (dice.chance(0.08)) {
+            nodes.add(Role.RELAY);
+        }
+        Set<Fault> faults = drawFaults(dice);
+        int length = dice.chance(0.02) ? 8 : 1;
+        int rows = (int) dice.scaled(4, 100);
+        int transactions = dice.between(50, 250) * length;
+        long finalBytes = Math.min(rows * 4L, transactions) * Programs.MEAN_ROW_BYTES;
+        return new Scenario(
+                nodes,
+                replicas,
+                dice.oneOf(1, 1, 1, 2, 3, 5),
+                finalBytes / dice.scaled(2, 14),
+                dice.oneOf(0, 300, 1500, 5000, 600_000),
+                drawSettings(dice, faults),
+                rows,
+                dice.between(2, 6),
+                dice.between(3, 12) * SECOND * length,
+                transactions,
+                faults,
+                dice.scaled(250 * MILLI, 3 * SECOND),
+                dice.scaled(SECOND, 10 * SECOND));
+    }
+
+    /** Default timing, with the data scaled down so that a file of one bucket a node still splits. */
+    static Scenario large(int storageNodes) {
+        List<Role> nodes = new ArrayList<>(Collections.nCopies(5, Role.CONTROL));
+        nodes.addAll(Collections.nCopies(storageNodes, Role.ANY));
+        Settings settings = Settings.DEFAULTS
+                .with(Setting.RECENT_WRITE_SLOTS, 256)
+                .with(Setting.REPAIR_MILLIS, 5000)
+                .with(Setting.CHECKPOINT_BYTES, 50_000);
+        Set<Fault> faults = EnumSet.of(
+                Fault.CRASH, Fault.PAUSE, Fault.PARTITION, Fault.HUNG_DISK, Fault.DESTRUCTION, Fault.WORKER_DEATH);
+        return new Scenario(
+                nodes,
+                3,
+                storageNodes,
+                1500,
+                5000,
+                settings,
+                20 * storageNodes,
+                storageNodes / 5 + 1,
+                20 * SECOND,
+                20 * storageNodes,
+                faults,
+                SECOND / 2,
+                5 * SECOND);
+    }
+
+    private static Set<Fault> drawFaults(Dice dice) {
+        double share = dice.oneOf(0, 15, 15, 30, 30, 30, 50, 50, 100) / 100.0;
+        Set<Fault> faults = EnumSet.noneOf(Fault.class);
+        for (Fault fault : Fault.values()) {
+            if (dice.chance(share)) {
+                faults.add(fault);
+            }
+        }
+        return faults;
+    }
+
+    private static Settings drawSettings(Dice dice, Set<Fault> faults) {
+        int heartbeat = dice.oneOf(50, 100, 100);
+        int election = heartbeat * dice.between(5, 8);
+        Settings settings = Settings.DEFAULTS
+                .with(Setting.TICK_MILLIS, dice.oneOf(10, 25, 25, 50))
+                .with(Setting.HEARTBEAT_MILLIS, heartbeat)
+                .with(Setting.ELECTION_MILLIS, election)
+                .with(Setting.DISK_STALL_MILLIS, 2L * election)
+                .with(Setting.REPORT_MILLIS, heartbeat * dice.nextLong(1, 3))
+                .with(Setting.DOWN_MILLIS, dice.between(900, 2000))
+                .with(Setting.REPAIR_MILLIS, dice.scaled(200, 5000))
+                .with(Setting.MOVE_PATIENCE_MILLIS, dice.scaled(3000, 10_000))
+                .with(Setting.FENCE_MILLIS, dice.scaled(300, 2000))
+                .with(Setting.RECENT_WRITE_SLOTS, 1 << dice.between(0, 8));
+        settings = sometimes(dice, settings, Setting.LOCK_EXPIRY_MILLIS, 350, 1500);
+        settings = sometimes(dice, settings, Setting.LOCK_PATIENCE_MILLIS, 1, 100);
+        settings = sometimes(dice, settings, Setting.TURN_MILLIS, 10, 200);
+        settings = sometimes(dice, settings, Setting.WAIT_MILLIS, 300, 1000);
+        settings = sometimes(dice, settings, Setting.CEILING_MILLIS, 100, 3000);
+        settings = sometimes(dice, settings, Setting.SNAPSHOT_LIMIT_MILLIS, 2000, 10_000);
+        settings = sometimes(dice, settings, Setting.TAIL_BYTES, 1, 20_000);
+        settings = sometimes(dice, settings, Setting.BATCH_BYTES, 100, 5000);
+        settings = sometimes(dice, settings, Setting.SNAPSHOT_BYTES_PER_SECOND, 20_000, 1_000_000);
+        settings = sometimes(dice, settings, Setting.SNAPSHOTS_AT_ONCE, 1, 4);
+        settings = sometimes(dice, settings, Setting.MOVES_PER_NODE, 1, 8);
+        if (dice.chance(0.8)) {
+            settings = settings.with(Setting.CHECKPOINT_BYTES, dice.scaled(500, 50_000));
+        }
+        if (dice.chance(0.1)) {
+            settings = settings.with(Setting.REQUEST_LIMIT, dice.scaled(4, 40));
+        }
+        if (dice.chance(0.1)) {
+            settings = settings.with(Setting.BACKLOG_BYTES, dice.scaled(500, 5000));
+        }
+        if (dice.chance(0.3)) {
+            settings = settings.with(Setting.PAPER_FORWARDING, 1);
+        }
+        boolean disksKeepAll = Collections.disjoint(faults, DiskLoss.FAULTS);
+        return disksKeepAll && dice.chance(0.1) ? settings.with(Setting.TRUST_DISK, 1) : settings;
+    }
+
+    private static Settings sometimes(Dice dice, Settings settings, Setting setting, long low, long high) {
+        return dice.nextBoolean() ? settings.with(setting, dice.scaled(low, high)) : settings;
+    }
+}

@@ -1,0 +1,107 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.MILLI;
+import static io.lhstore.simulator.world.World.SECOND;
+
+import io.lhstore.protocol.wire.Parameters;
+import io.lhstore.simulator.world.Dice;
+import io.lhstore.simulator.world.Hardware;
+import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Latency;
+import io.lhstore.simulator.world.Violation;
+import io.lhstore.simulator.world.Wires.Weather;
+import io.lhstore.simulator.world.World;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One seed's run: load and faults, then healing, and then every check. */
+public final class Simulation {
+    /** How long a healed cluster may take over each thing that is demanded of it. */
+    static final long PATIENCE = 60 * SECOND;
+
+    /** Two runs of a seed have the same digest. */
+    public record Result(long seed, @Nullable Throwable failure, long digest, Map<String, Long> counts) {}
+
+    private final World world;
+    private final Dice dice;
+    private final Scenario scenario;
+    private final Cluster cluster;
+
+    private Simulation(World world, Function<Dice, Scenario> scenarios) {
+        this.world = world;
+        this.dice = world.newDice();
+        this.scenario = scenarios.apply(dice);
+        // Without faults, no disk is slow enough to cause an election.
+        long slowest = scenario.faults().isEmpty() ? 30 * MILLI : dice.scaled(30 * MILLI, 300 * MILLI);
+        this.cluster = new Cluster(world, scenario.settings(), () -> Hardware.draw(dice, slowest));
+    }
+
+    public static Result run(long seed, @Nullable Consumer<String> trace) {
+        return run(seed, Scenario::draw, trace);
+    }
+
+    static Result run(long seed, Function<Dice, Scenario> scenarios, @Nullable Consumer<String> trace) {
+        World world = new World(seed, trace);
+        Throwable failure = null;
+        try {
+            new Simulation(world, scenarios).play();
+        } catch (RuntimeException | AssertionError | StackOverflowError e) {
+            world.trace("run", () -> "** failed: " + e);
+            failure = e;
+        }
+        world.count("simulated seconds", world.now() / SECOND);
+        return new Result(seed, failure, world.digest(), world.counts());
+    }
+
+    private void play() {
+        world.trace("run", () -> "** " + scenario);
+        Weather usual =
+                new Weather(0, 0, new Latency(dice.scaled(50, 5 * MILLI), dice.oneOf(0, 2) / 100.0, 30 * MILLI));
+        cluster.wires.setWeather(usual);
+        scenario.nodes().forEach(cluster::add);
+        cluster.init(Parameters.newBuilder()
+                .setReplicas(scenario.replicas())
+                .setInitialBuckets(scenario.initialBuckets())
+                .setBucketBytes(scenario.bucketBytes())
+                .setRetentionMillis(scenario.retentionMillis()));
+        if (dice.chance(0.9)) {
+            Health.await(world, PATIENCE, () -> new Health(cluster).groups());
+        }
+
+        Workload workload = new Workload(cluster, scenario);
+        Nemesis nemesis = new Nemesis(cluster, scenario, workload, usual);
+        workload.start();
+        nemesis.start();
+        Operator operator = new Operator(cluster, scenario);
+        operator.start();
+        world.run(scenario.duration());
+        nemesis.heal();
+        workload.stop();
+        world.after(8 * SECOND, operator::keepRemovingTheDead);
+
+        Health.await(world, PATIENCE, workload::unfinished);
+        workload.check();
+        // Before the audit, which would resolve the locks that it met.
+        awaitRest();
+        workload.audit();
+        Health.await(world, PATIENCE, workload::unfinished);
+        awaitRest();
+        workload.check();
+
+        world.count("reads checked", workload.readsChecked());
+        world.count("buckets at the end", cluster.layout.buckets());
+        cluster.hosts().forEach(Host::retire);
+        if (scenario.faults().isEmpty()) {
+            world.count("runs without faults", 1);
+            Violation.unless(
+                    world.counts().getOrDefault("node forwards_refused_third", 0L) == 0,
+                    () -> "P4: a third forward was refused in a run without faults");
+        }
+    }
+
+    private void awaitRest() {
+        Health.await(world, PATIENCE, () -> new Health(cluster).unrest());
+    }
+}

@@ -1,0 +1,151 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.MILLI;
+
+import io.lhstore.bench.history.History;
+import io.lhstore.client.engine.Options;
+import io.lhstore.client.testing.Crashes.Stage;
+import io.lhstore.simulator.world.Dice;
+import io.lhstore.simulator.world.Violation;
+import io.lhstore.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The workers of one run, and the history of all that they saw. */
+final class Workload {
+    private static final int LONGEST_BURST = 8;
+
+    private final Cluster cluster;
+    private final World world;
+    private final Scenario scenario;
+    private final Dice dice;
+    private final Programs programs;
+    private final History history = new History();
+    private final List<Worker> workers = new ArrayList<>();
+    private final List<Long> timestamps = new ArrayList<>();
+    private final double readShare;
+    private final double abandonShare;
+    private int names;
+    private boolean stopped;
+
+    Workload(Cluster cluster, Scenario scenario) {
+        this.cluster = cluster;
+        this.world = cluster.world;
+        this.scenario = scenario;
+        this.dice = world.newDice();
+        this.programs = new Programs(dice, scenario.rows());
+        this.readShare = dice.oneOf(20, 40, 70) / 100.0;
+        this.abandonShare = scenario.faults().contains(Fault.WORKER_DEATH) ? dice.oneOf(1, 3, 10) / 100.0 : 0;
+    }
+
+    void start() {
+        for (int i = 0; i < scenario.workers(); i++) {
+            hire();
+        }
+        scheduleBurst();
+    }
+
+    private Worker hire() {
+        boolean faults = !scenario.faults().isEmpty();
+        Options options = new Options(
+                faults ? dice.oneOf(300, 1500, 5000, 30_000) : Options.DEFAULT.timeoutMillis(),
+                dice.chance(0.6),
+                dice.chance(0.2),
+                dice.chance(0.8),
+                dice.oneOf(2, 100, 100));
+        workers.add(new Worker(new Client(cluster, history, "client" + ++names, options), faults));
+        return workers.getLast();
+    }
+
+    /** Transactions come in bursts, so that few of them still meet. The later workers are seldom used and go stale. */
+    private void scheduleBurst() {
+        long meanGap = scenario.duration() * (LONGEST_BURST + 1) / 2 / scenario.transactions();
+        world.after(dice.nextLong(2 * meanGap), () -> {
+            if (stopped) {
+                return;
+            }
+            long spread = dice.scaled(100, 30 * MILLI);
+            for (int i = dice.between(1, LONGEST_BURST); i > 0; i--) {
+                Worker worker = workers.get(dice.nextInt(dice.nextInt(workers.size()) + 1));
+                world.after(dice.nextLong(spread), () -> launch(worker));
+            }
+            scheduleBurst();
+        });
+    }
+
+    private void launch(Worker worker) {
+        if (!stopped && worker.hasRoom()) {
+            worker.launch(() -> job(worker), succeeded -> world.count("client jobs done", succeeded ? 1 : 0));
+        }
+    }
+
+    private CompletableFuture<?> job(Worker worker) {
+        if (dice.chance(abandonShare)) {
+            return worker.abandon(programs.writer(), dice.pick(List.of(Stage.values())));
+        }
+        if (!dice.chance(readShare)) {
+            return worker.transact(programs.writer(), dice.chance(0.7)).thenAccept(timestamps::add);
+        }
+        if (!timestamps.isEmpty() && dice.chance(0.25)) {
+            // At a commit's timestamp its writes are invisible, and one later they are visible.
+            int back = (int) dice.scaled(1, timestamps.size());
+            return worker.readAt(timestamps.get(timestamps.size() - back) + dice.between(0, 1), programs.reader());
+        }
+        return worker.transact(programs.reader(), false);
+    }
+
+    /** Kills a worker wherever it is. Another takes its place, and may later ask what became of its commits. */
+    Runnable kill(Dice chooser) {
+        List<Recorded> inDoubt = workers.remove(chooser.nextInt(workers.size())).kill();
+        world.count("client commits cut short", inDoubt.size());
+        Worker heir = hire();
+        boolean asks = chooser.nextBoolean();
+        return () ->
+                inDoubt.stream().filter(txn -> asks).forEach(txn -> heir.launch(() -> heir.settle(txn), done -> {}));
+    }
+
+    Runnable pause(Dice chooser) {
+        Client client = chooser.pick(workers).client;
+        client.loop.pause();
+        return client.loop::resume;
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    /** A new client reads and writes everywhere, until it has succeeded. */
+    void audit() {
+        workers.add(new Worker(new Client(cluster, history, "auditor", Options.DEFAULT), false));
+        audit(workers.getLast());
+    }
+
+    private void audit(Worker auditor) {
+        auditor.launch(() -> auditor.transact((client, txn) -> programs.audit(txn), true), succeeded -> {
+            if (!succeeded) {
+                audit(auditor);
+            }
+        });
+    }
+
+    @Nullable
+    String unfinished() {
+        return workers.stream()
+                .filter(Worker::isBusy)
+                .map(worker -> worker.client.name() + " is still waiting")
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Fails if anything that a client saw breaks a promise. */
+    void check() {
+        var violations = history.finish();
+        Violation.unless(violations.isEmpty(), violations::toString);
+    }
+
+    long readsChecked() {
+        return history.readsChecked();
+    }
+}

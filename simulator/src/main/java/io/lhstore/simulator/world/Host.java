@@ -1,0 +1,270 @@
+package io.lhstore.simulator.world;
+
+import io.lhstore.core.io.DamagedException;
+import io.lhstore.core.io.Environment;
+import io.lhstore.core.io.Network;
+import io.lhstore.core.io.Workers.Lane;
+import io.lhstore.core.node.MisconfiguredException;
+import io.lhstore.core.node.Node;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.NodeInfo;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.simulator.world.Wires.Port;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A machine that runs the production {@link Node}. Like a service manager, it starts the node again after a failed
+ * write, and on an empty disk after damage. Any other exception from the node ends the run.
+ */
+public final class Host implements Wires.Endpoint {
+    private static final long RESTART_DELAY = 200 * World.MILLI;
+    private static final Request.Inspect EVERYTHING =
+            Request.Inspect.newBuilder().setAllReplicas(true).setLocks(5).build();
+
+    private final World world;
+    private final Wires wires;
+    private final Dice dice;
+    private final Member self;
+    private final List<String> seeds;
+    private final Settings settings;
+    private final Hardware hardware;
+    private final Port port;
+    private final Clock clock;
+    private Disk disk = Disk.empty();
+    private boolean damageExpected;
+    private boolean wanted;
+    private boolean destroyed;
+    private @Nullable Boot boot;
+
+    public Host(World world, Wires wires, Member self, List<String> seeds, Settings settings, Hardware hardware) {
+        this.world = world;
+        this.wires = wires;
+        this.dice = world.newDice();
+        this.self = self;
+        this.seeds = seeds;
+        this.settings = settings;
+        this.hardware = hardware;
+        this.port = wires.attach(self.getAddress(), this);
+        this.clock = new Clock(world);
+    }
+
+    /** Does nothing if the node is running, or the machine was destroyed. */
+    public void start() {
+        wanted = true;
+        if (boot == null && !destroyed) {
+            world.trace(name(), () -> "** start");
+            try {
+                boot = new Boot();
+            } catch (DamagedException e) {
+                discardDamagedDisk(e);
+                start();
+            }
+        }
+    }
+
+    /** The power goes, and stays off until {@link #start}. */
+    public void crash() {
+        wanted = false;
+        if (boot != null) {
+            world.note(name(), "crashes");
+            stop();
+        }
+    }
+
+    public void destroy() {
+        crash();
+        destroyed = true;
+    }
+
+    public boolean isDestroyed() {
+        return destroyed;
+    }
+
+    /** Only while the node is down. */
+    public void replaceDisk(Disk replacement) {
+        Violation.unless(boot == null, () -> "a disk was replaced under a running node");
+        disk = replacement;
+        damageExpected = false;
+        disk.rows().crash(dice);
+    }
+
+    /** Flips a bit in the rows, which the next read finds, or in the log, which the next start may find. */
+    public void damage(boolean rows) {
+        damageExpected = true;
+        if (rows) {
+            disk.rows().flipBit();
+        } else {
+            disk.log().flipBit();
+        }
+    }
+
+    /** Whether a flipped bit is still waiting to be found. */
+    public boolean isDamaged() {
+        return damageExpected;
+    }
+
+    /** Stops the node's thread, but not its disk. Returns what resumes it. */
+    public Runnable pause() {
+        Boot paused = boot;
+        if (paused == null) {
+            return () -> {};
+        }
+        paused.loop.pause();
+        return paused.loop::resume;
+    }
+
+    /** Until the next call or restart, no work in these lanes finishes. */
+    public void hang(List<Lane> lanes) {
+        if (boot != null) {
+            boot.lanes.hang(lanes);
+        }
+    }
+
+    public void cancelWriteFailures() {
+        disk.log().cancelFailures();
+    }
+
+    public boolean isUp() {
+        return boot != null;
+    }
+
+    /** All that the running node knows about itself. */
+    public NodeInfo inspect() {
+        return Objects.requireNonNull(boot, "the node is down").node.inspect(EVERYTHING);
+    }
+
+    /** Ends the node, and with that adds its counters to the world's. */
+    public void retire() {
+        wanted = false;
+        if (boot != null) {
+            stop();
+        }
+    }
+
+    public Member self() {
+        return self;
+    }
+
+    public Port port() {
+        return port;
+    }
+
+    public Clock clock() {
+        return clock;
+    }
+
+    public Disk disk() {
+        return disk;
+    }
+
+    @Override
+    public String name() {
+        return self.getAddress().substring(0, self.getAddress().indexOf(':'));
+    }
+
+    @Override
+    public String toString() {
+        return name();
+    }
+
+    @Override
+    public void arrive(Port from, Frame frame) {
+        Boot receiver = boot;
+        if (receiver != null) {
+            receiver.loop.submit(() -> exitIfRemoved(() -> receiver.node.receive(from.number(), frame)));
+        }
+    }
+
+    private void exitIfRemoved(Runnable input) {
+        try {
+            input.run();
+        } catch (MisconfiguredException e) {
+            if (!String.valueOf(e.getMessage()).contains("was removed from its cluster")) {
+                throw e;
+            }
+            world.note(name(), "removed nodes that stopped");
+            retire();
+            destroyed = true;
+        }
+    }
+
+    private void stop() {
+        inspect().getCountersMap().forEach((counter, count) -> world.count("node " + counter, count));
+        Objects.requireNonNull(boot).loop.end();
+        boot = null;
+        world.count("old versions and markers collected", disk.rows().takeCollected());
+        world.count("unflushed row writes lost", disk.rows().crash(dice));
+    }
+
+    private void stopAndRestart() {
+        stop();
+        world.after(RESTART_DELAY, () -> {
+            if (wanted) {
+                start();
+            }
+        });
+    }
+
+    private void discardDamagedDisk(DamagedException e) {
+        if (!damageExpected) {
+            throw e;
+        }
+        world.note(name(), "damage detected");
+        damageExpected = false;
+        disk = Disk.empty();
+    }
+
+    /** One life of the node's process. */
+    private final class Boot implements Network, Lanes.Owner {
+        final Loop loop = new Loop(world, dice, hardware.loop(), this::flush);
+        final Lanes lanes = new Lanes(world, dice, hardware, this);
+        final Node node;
+
+        Boot() {
+            node = new Node(self, seeds, settings, new Environment(this, lanes, disk.log(), disk.rows(), dice.split()));
+            loop.tickEvery(
+                    settings.get(Setting.TICK_MILLIS) * World.MILLI,
+                    () -> exitIfRemoved(() -> node.tick(clock.monotonicMillis(), clock.wallMillis())));
+        }
+
+        private void flush() {
+            node.flush();
+        }
+
+        @Override
+        public void send(String address, Frame frame) {
+            wires.send(port, address, frame);
+        }
+
+        @Override
+        public void reply(long connection, Frame frame) {
+            wires.reply(port, connection, frame);
+        }
+
+        @Override
+        public void onLoop(Runnable input) {
+            loop.submit(input);
+        }
+
+        @Override
+        public void onWorker(Runnable work) {
+            if (boot != this) {
+                return;
+            }
+            try {
+                work.run();
+            } catch (MemoryLog.FailedWrite e) {
+                world.note(name(), "failed log writes");
+                stopAndRestart();
+            } catch (DamagedException e) {
+                stopAndRestart();
+                discardDamagedDisk(e);
+            }
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package io.lhstore.simulator.world;
+
+import io.lhstore.core.io.DamagedException;
+import io.lhstore.core.io.Log;
+import io.lhstore.protocol.wire.LogBatch;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+
+/** A log in memory, whose next append can be made to fail half done. */
+public final class MemoryLog implements Log {
+    /** How much of a failed append reaches the disk. */
+    public enum Failure {
+        NOTHING,
+        TORN,
+        ALL
+    }
+
+    /** What a failed append throws, so that it can be told from a bug. */
+    static final class FailedWrite extends UncheckedIOException {
+        private static final long serialVersionUID = 1;
+
+        FailedWrite() {
+            super(new IOException("simulated failure of a write"));
+        }
+    }
+
+    private record Stored(LogBatch batch, boolean readable) {}
+
+    private final Deque<Stored> batches = new ArrayDeque<>();
+    private final Deque<Failure> failures = new ArrayDeque<>();
+    private long dropped;
+    private long freeBytes = Long.MAX_VALUE;
+
+    MemoryLog copy() {
+        MemoryLog copy = new MemoryLog();
+        copy.batches.addAll(batches);
+        copy.dropped = dropped;
+        return copy;
+    }
+
+    public void failNextAppend(Failure failure) {
+        failures.add(failure);
+    }
+
+    void cancelFailures() {
+        failures.clear();
+    }
+
+    /** Makes the oldest batch unreadable. That goes unnoticed if a checkpoint covers it, or if it is also the last. */
+    public void flipBit() {
+        if (!batches.isEmpty()) {
+            batches.addFirst(new Stored(batches.removeFirst().batch, false));
+        }
+    }
+
+    public void setFull(boolean full) {
+        freeBytes = full ? 1 << 20 : Long.MAX_VALUE;
+    }
+
+    @Override
+    public void replay(long sequence, Consumer<LogBatch> reader) {
+        if (!batches.isEmpty() && !batches.getLast().readable) {
+            batches.removeLast();
+        }
+        if (sequence < dropped || sequence > last()) {
+            throw new DamagedException(
+                    "the log holds batches " + (dropped + 1) + " to " + last() + ", not those after " + sequence, null);
+        }
+        for (Stored stored : batches) {
+            if (stored.batch.getSequence() > sequence) {
+                if (!stored.readable) {
+                    throw new DamagedException("batch " + stored.batch.getSequence() + " is unreadable", null);
+                }
+                reader.accept(stored.batch);
+            }
+        }
+    }
+
+    @Override
+    public void append(LogBatch batch) {
+        if (batch.getSequence() != last() + 1) {
+            throw new IllegalArgumentException("batch " + batch.getSequence() + " can't follow " + last());
+        }
+        Failure failure = failures.poll();
+        if (failure != Failure.NOTHING) {
+            batches.add(new Stored(batch, failure != Failure.TORN));
+        }
+        if (failure != null) {
+            throw new FailedWrite();
+        }
+    }
+
+    @Override
+    public void dropThrough(long sequence) {
+        while (!batches.isEmpty() && dropped < sequence) {
+            dropped = batches.removeFirst().batch.getSequence();
+        }
+    }
+
+    @Override
+    public long freeBytes() {
+        return freeBytes;
+    }
+
+    long last() {
+        return dropped + batches.size();
+    }
+}

@@ -1,0 +1,264 @@
+package io.lhstore.simulator.world;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.DamagedException;
+import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.RowChange.Clear;
+import io.lhstore.core.io.RowChange.RollbackMarker;
+import io.lhstore.core.io.RowChange.SaveCheckpoint;
+import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.io.Rows;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Range;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Rows in memory that drop everything a safe point allows, and lose some of their unflushed writes in a crash. */
+public final class MemoryRows implements Rows {
+    /** Few, so that pages end early and empty even with little data. */
+    private static final int KEYS_PER_PAGE = 7;
+
+    /** What one write or one collection replaced. */
+    private record Undo(long sequence, ByteString checkpoint, List<Map.Entry<ByteString, KeyHistory>> histories) {}
+
+    private final NavigableMap<ByteString, KeyHistory> keys = new TreeMap<>(Keys.ORDER);
+    private final List<Undo> unflushed = new ArrayList<>();
+    private ByteString checkpoint = ByteString.EMPTY;
+    private long sequence;
+    private long newestWritten;
+    /** Only a replay may write versions again, or out of order, and it writes none newer than this. */
+    private long newestAtCrash;
+
+    private long collectedAt;
+    private long collected;
+    private int openExports;
+    private boolean damaged;
+
+    MemoryRows copy() {
+        MemoryRows copy = new MemoryRows();
+        copy.keys.putAll(keys);
+        copy.unflushed.addAll(unflushed);
+        copy.checkpoint = checkpoint;
+        copy.sequence = sequence;
+        copy.newestWritten = newestWritten;
+        return copy;
+    }
+
+    /** Keeps a random prefix of the unflushed writes. Returns how many were lost. */
+    public int crash(RandomGenerator random) {
+        int lost = random.nextBoolean() ? unflushed.size() : random.nextInt(unflushed.size() + 1);
+        for (Undo undo : unflushed.reversed().subList(0, lost)) {
+            sequence = undo.sequence;
+            checkpoint = undo.checkpoint;
+            undo.histories.reversed().forEach(old -> put(old.getKey(), old.getValue()));
+        }
+        unflushed.clear();
+        collectedAt = 0;
+        openExports = 0;
+        newestAtCrash = newestWritten;
+        return lost;
+    }
+
+    /** Every later read fails its checksum. */
+    public void flipBit() {
+        damaged = true;
+    }
+
+    /** Versions and markers that were collected since the last call. */
+    long takeCollected() {
+        long taken = collected;
+        collected = 0;
+        return taken;
+    }
+
+    public int openExports() {
+        return openExports;
+    }
+
+    /** Every version and marker in the range that the safe point still needs, versions in order. */
+    public List<RowChange> contents(Range range, long safePoint) {
+        List<RowChange> contents = new ArrayList<>();
+        within(range)
+                .values()
+                .forEach(history -> contents.addAll(history.collected(safePoint).changes()));
+        return contents;
+    }
+
+    @Override
+    public void write(long sequence, List<RowChange> changes) {
+        Undo undo = beginWrite();
+        this.sequence = Math.max(this.sequence, sequence);
+        for (RowChange change : changes) {
+            switch (change) {
+                case Version version -> add(version, undo);
+                case RollbackMarker marker ->
+                    replace(marker.key(), history(marker.key()).with(marker), undo);
+                case Clear clear ->
+                    List.copyOf(within(clear.range()).keySet()).forEach(key -> replace(key, KeyHistory.EMPTY, undo));
+                case SaveCheckpoint save -> checkpoint = save.checkpoint();
+            }
+        }
+    }
+
+    @Override
+    public void flush() {
+        unflushed.clear();
+    }
+
+    @Override
+    public ByteString checkpoint() {
+        return checkpoint;
+    }
+
+    @Override
+    public long sequence() {
+        return sequence;
+    }
+
+    @Override
+    public @Nullable Version read(ByteString key, long before) {
+        checkIntact();
+        return history(key).read(before);
+    }
+
+    @Override
+    public long outcome(ByteString key, long start) {
+        checkIntact();
+        KeyHistory history = history(key);
+        for (Version version : history.versions()) {
+            if (version.start() == start) {
+                return version.commit();
+            }
+        }
+        return history.markers().contains(new RollbackMarker(key, start)) ? ROLLED_BACK : NO_OUTCOME;
+    }
+
+    @Override
+    public Page scan(ByteString from, ByteString prefix, long lastPosition, long before, int limit, int bytes) {
+        checkIntact();
+        List<Version> page = new ArrayList<>();
+        long size = 0;
+        int visited = 0;
+        ByteString first = Keys.ORDER.compare(from, prefix) < 0 ? prefix : from;
+        for (Map.Entry<ByteString, KeyHistory> entry : keys.tailMap(first, true).entrySet()) {
+            ByteString key = entry.getKey();
+            if (!key.startsWith(prefix) || Long.compareUnsigned(Keys.position(key), lastPosition) > 0) {
+                break;
+            }
+            if (page.size() >= limit || size >= bytes || visited++ >= KEYS_PER_PAGE) {
+                return new Page(page, key);
+            }
+            Version version = entry.getValue().read(before);
+            if (version != null && version.value() != null) {
+                page.add(version);
+                size += KeyHistory.bytes(version);
+            }
+        }
+        return new Page(page, null);
+    }
+
+    @Override
+    public Export export(Range range) {
+        Deque<RowChange> rest = new ArrayDeque<>(contents(range, 0));
+        openExports++;
+        return new Export() {
+            private boolean closed;
+
+            @Override
+            public List<RowChange> next(int bytes) {
+                Violation.unless(!closed, () -> "an export was read after it was closed");
+                checkIntact();
+                List<RowChange> chunk = new ArrayList<>();
+                for (long size = 0; size < bytes && !rest.isEmpty(); ) {
+                    chunk.add(rest.remove());
+                    size += chunk.getLast() instanceof Version version ? KeyHistory.bytes(version) : Keys.HEADER_BYTES;
+                }
+                return chunk;
+            }
+
+            @Override
+            public void close() {
+                openExports -= closed ? 0 : 1;
+                closed = true;
+            }
+        };
+    }
+
+    @Override
+    public void collect(long safePoint) {
+        if (safePoint == collectedAt) {
+            return;
+        }
+        Undo undo = beginWrite();
+        for (ByteString key : List.copyOf(keys.keySet())) {
+            KeyHistory all = history(key);
+            KeyHistory kept = all.collected(safePoint);
+            if (kept.size() < all.size()) {
+                collected += all.size() - kept.size();
+                replace(key, kept, undo);
+            }
+        }
+        collectedAt = safePoint;
+    }
+
+    @Override
+    public long[] sizes(List<Range> ranges) {
+        long[] sizes = new long[ranges.size()];
+        for (int i = 0; i < sizes.length; i++) {
+            for (KeyHistory history : within(ranges.get(i)).values()) {
+                Version newest = history.read(Long.MAX_VALUE);
+                sizes[i] += newest == null ? 0 : KeyHistory.bytes(newest);
+            }
+        }
+        return sizes;
+    }
+
+    private void add(Version version, Undo undo) {
+        KeyHistory history = history(version.key());
+        Version newest = history.read(Long.MAX_VALUE);
+        Violation.unless(
+                newest == null || newest.commit() < version.commit() || version.commit() <= newestAtCrash,
+                () -> version + " was written after " + newest);
+        newestWritten = Math.max(newestWritten, version.commit());
+        replace(version.key(), history.with(version), undo);
+    }
+
+    private Undo beginWrite() {
+        collectedAt = 0;
+        unflushed.add(new Undo(sequence, checkpoint, new ArrayList<>()));
+        return unflushed.getLast();
+    }
+
+    private void replace(ByteString key, KeyHistory history, Undo undo) {
+        KeyHistory old = put(key, history);
+        undo.histories.add(Map.entry(key, old == null ? KeyHistory.EMPTY : old));
+    }
+
+    private @Nullable KeyHistory put(ByteString key, KeyHistory history) {
+        return history.size() == 0 ? keys.remove(key) : keys.put(key, history);
+    }
+
+    private KeyHistory history(ByteString key) {
+        return keys.getOrDefault(key, KeyHistory.EMPTY);
+    }
+
+    private NavigableMap<ByteString, KeyHistory> within(Range range) {
+        ByteString first = Keys.startOf(range.first());
+        return range.last() == -1L
+                ? keys.tailMap(first, true)
+                : keys.subMap(first, true, Keys.startOf(range.last() + 1), false);
+    }
+
+    private void checkIntact() {
+        if (damaged) {
+            throw new DamagedException("simulated checksum failure", null);
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package io.lhstore.simulator.world;
+
+import io.lhstore.protocol.wire.Frame;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The network: frames are lost, late, doubled and out of order, and any link can be cut in one direction. */
+public final class Wires {
+    /** A node or a client. */
+    public interface Endpoint {
+        String name();
+
+        void arrive(Port from, Frame frame);
+    }
+
+    /** An endpoint's place on the network. The number serves as the connection number of what it sends. */
+    public record Port(int number, Endpoint endpoint) {}
+
+    /** The chances that a frame is lost, and that it is sent twice, and the delay of each copy. */
+    public record Weather(double loss, double duplication, Latency latency) {
+        public static final Weather CALM = new Weather(0, 0, Latency.steady(200));
+    }
+
+    /** For scripted tests: what is left of a frame to send. */
+    public interface Tap {
+        Frame pass(Port from, Port to, Frame frame);
+    }
+
+    /** Frames from any of {@code from} to any of {@code to} are lost, or if {@code holding}, wait for the repair. */
+    public final class Cut {
+        private final Set<Integer> from = new HashSet<>();
+        private final Set<Integer> to = new HashSet<>();
+        private final List<Runnable> held = new ArrayList<>();
+        private final boolean holding;
+
+        private Cut(boolean holding) {
+            this.holding = holding;
+        }
+
+        public void repair() {
+            cuts.remove(this);
+            held.forEach(Runnable::run);
+            held.clear();
+        }
+    }
+
+    private final World world;
+    private final Dice dice;
+    private final List<Port> ports = new ArrayList<>();
+    private final Map<String, Port> byAddress = new HashMap<>();
+    private final List<Cut> cuts = new ArrayList<>();
+    private final List<Tap> taps = new ArrayList<>();
+    private Weather weather = Weather.CALM;
+
+    public Wires(World world) {
+        this.world = world;
+        this.dice = world.newDice();
+    }
+
+    public Port attach(String address, Endpoint endpoint) {
+        Port port = new Port(ports.size() + 1, endpoint);
+        ports.add(port);
+        byAddress.put(address, port);
+        return port;
+    }
+
+    public List<Port> ports() {
+        return List.copyOf(ports);
+    }
+
+    public void setWeather(Weather weather) {
+        this.weather = weather;
+    }
+
+    public Cut cut(List<Port> from, List<Port> to, boolean holding) {
+        Cut cut = new Cut(holding);
+        from.forEach(port -> cut.from.add(port.number));
+        to.forEach(port -> cut.to.add(port.number));
+        cuts.add(cut);
+        return cut;
+    }
+
+    public void tap(Tap tap) {
+        taps.add(tap);
+    }
+
+    public void send(Port from, String address, Frame frame) {
+        Port to = byAddress.get(address);
+        if (to != null) {
+            send(from, to, frame);
+        }
+    }
+
+    public void reply(Port from, long connection, Frame frame) {
+        send(from, ports.get(Math.toIntExact(connection - 1)), frame);
+    }
+
+    /** Delivers at once, whatever the cuts, taps and weather. */
+    public void inject(Port from, Port to, Frame frame) {
+        world.trace(to.endpoint.name(), () -> "<- " + from.endpoint.name() + " " + FrameText.of(frame));
+        to.endpoint.arrive(from, frame);
+    }
+
+    private void send(Port from, Port to, Frame whole) {
+        Frame frame = whole;
+        for (Tap tap : taps) {
+            frame = tap.pass(from, to, frame);
+        }
+        transmit(from, to, frame);
+    }
+
+    private void transmit(Port from, Port to, Frame frame) {
+        Cut cut = cutBetween(from, to);
+        if (cut != null && cut.holding) {
+            cut.held.add(() -> transmit(from, to, frame));
+        } else if (cut != null || dice.chance(weather.loss)) {
+            world.trace(to.endpoint.name(), () -> "LOST from " + from.endpoint.name() + " " + FrameText.of(frame));
+        } else {
+            do {
+                world.after(weather.latency.draw(dice), () -> inject(from, to, frame));
+            } while (dice.chance(weather.duplication));
+        }
+    }
+
+    private @Nullable Cut cutBetween(Port from, Port to) {
+        for (Cut cut : cuts) {
+            if (cut.from.contains(from.number) && cut.to.contains(to.number)) {
+                return cut;
+            }
+        }
+        return null;
+    }
+}

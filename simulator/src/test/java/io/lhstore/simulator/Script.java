@@ -1,0 +1,287 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.MILLI;
+import static io.lhstore.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import io.lhstore.bench.history.History;
+import io.lhstore.client.engine.Engine;
+import io.lhstore.client.engine.Options;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Member.Role;
+import io.lhstore.protocol.wire.NodeInfo;
+import io.lhstore.protocol.wire.Parameters;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.world.Hardware;
+import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Wires;
+import io.lhstore.simulator.world.Wires.Port;
+import io.lhstore.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+
+/**
+ * The words in which fault tests are written. Calls that return a value run the world until it is there. Every test
+ * must leave a cluster that comes to rest, and a history that keeps every promise. -Dtrace prints all that happens.
+ */
+abstract class Script {
+    private static final int BUCKET_BYTES = 100_000;
+
+    final World world = new World(1, System.getProperty("trace") == null ? null : System.out::println);
+    final History history = new History();
+    Settings settings = Settings.DEFAULTS.with(Setting.RECENT_WRITE_SLOTS, 1024);
+    long retentionMillis = 600_000;
+    /** Nodes of their own for the control group and the oracle, which come first. */
+    int controlNodes;
+
+    Cluster cluster;
+    Client someone;
+
+    private int clients;
+    private int fillers;
+
+    void start(int nodes, int buckets) {
+        cluster = new Cluster(world, settings, () -> Hardware.STEADY);
+        IntStream.range(0, controlNodes + nodes).forEach(i -> cluster.add(i < controlNodes ? Role.CONTROL : Role.ANY));
+        cluster.init(Parameters.newBuilder()
+                .setReplicas(3)
+                .setInitialBuckets(buckets)
+                .setBucketBytes(BUCKET_BYTES)
+                .setRetentionMillis(retentionMillis));
+        awaitRest();
+        someone = client();
+    }
+
+    @AfterEach
+    void everyPromiseHolds() {
+        awaitRest();
+        assertThat(history.finish()).isEmpty();
+    }
+
+    void awaitRest() {
+        Health.await(world, Simulation.PATIENCE, () -> new Health(cluster).unrest());
+    }
+
+    void until(String what, BooleanSupplier condition) {
+        assertThat(world.runUntil(condition, Simulation.PATIENCE)).as(what).isTrue();
+    }
+
+    /** For conditions that look inside the nodes, which is too slow to do after every event. */
+    void eventually(String what, BooleanSupplier condition) {
+        for (long end = world.now() + Simulation.PATIENCE; !condition.getAsBoolean(); world.run(10 * MILLI)) {
+            assertThat(world.now()).as(what).isLessThan(end);
+        }
+    }
+
+    Client client() {
+        return client(Options.DEFAULT);
+    }
+
+    Client client(Options options) {
+        return new Client(cluster, history, "client" + ++clients, options);
+    }
+
+    static Options impatient(long timeoutMillis) {
+        return new Options(timeoutMillis, true, false, true, 4096);
+    }
+
+    <T> CompletableFuture<T> on(Client client, Supplier<CompletableFuture<T>> action) {
+        CompletableFuture<Void> running = new CompletableFuture<>();
+        client.submit(() -> running.complete(null));
+        return running.thenCompose(started -> action.get());
+    }
+
+    <T> T await(CompletableFuture<T> future) {
+        until("an answer comes", future::isDone);
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw (RuntimeException) Engine.cause(e);
+        }
+    }
+
+    /** A transaction that has its start. */
+    Recorded begin(Client client) {
+        Recorded txn = Recorded.begin(client, false);
+        await(on(client, txn::start));
+        return txn;
+    }
+
+    /** Begins to commit the value to all the keys. Of equally long keys, the first in key order is the primary. */
+    CompletableFuture<Long> write(Client client, String value, String... keys) {
+        return on(
+                client,
+                () -> new Worker(client, true)
+                        .transact(
+                                (self, txn) -> {
+                                    List.of(keys).forEach(key -> txn.write(key, value));
+                                    return txn.start();
+                                },
+                                false));
+    }
+
+    void put(String key, String value) {
+        await(write(someone, value, key));
+    }
+
+    CompletableFuture<String> read(Client client, String key) {
+        Recorded snapshot = Recorded.begin(client, false);
+        return on(
+                client,
+                () -> snapshot.get(List.of(key))
+                        .whenComplete((values, failure) -> snapshot.close())
+                        .thenApply(values -> values.get(key)));
+    }
+
+    String get(String key) {
+        return await(read(someone, key));
+    }
+
+    long timestamp() {
+        return await(on(someone, someone.engine::timestamp));
+    }
+
+    /** One request, routed and retried by a client. The history does not hear of it. */
+    Response send(Request.Builder request) {
+        return await(on(someone, () -> someone.engine.call(null, request.build(), 30_000)));
+    }
+
+    /** One request to one node, once. */
+    CompletableFuture<Response> ask(Host host, Request.Builder request) {
+        CompletableFuture<Response> answer = new CompletableFuture<>();
+        cluster.probe.ask(host, request, answer::complete);
+        return answer;
+    }
+
+    static Request.Builder request(String key, long timestamp) {
+        return Request.newBuilder().setKey(Recorded.encode(key)).setTimestamp(timestamp);
+    }
+
+    static Request.Builder getAt(String key, long timestamp) {
+        return request(key, timestamp).setGet(Request.Get.getDefaultInstance());
+    }
+
+    static Request.Builder prewrite(String key, long start, String primary, String value) {
+        return request(key, start)
+                .setPrewrite(Request.Prewrite.newBuilder()
+                        .setPrimary(Recorded.encode(primary))
+                        .setValue(ByteString.copyFromUtf8(value)));
+    }
+
+    static Request.Builder commit(String key, long start, long commit) {
+        return request(key, start).setCommit(Request.Commit.newBuilder().setCommit(commit));
+    }
+
+    static Request.Builder rollback(String key, long start) {
+        return request(key, start).setRollback(Request.Rollback.getDefaultInstance());
+    }
+
+    static boolean isPrimaryCommit(Request request) {
+        return request.hasCommit() && !request.getCommit().getSecondary();
+    }
+
+    static Predicate<Request> prewriteOf(String key) {
+        return request -> request.hasPrewrite() && request.getKey().equals(Recorded.encode(key));
+    }
+
+    /** A node may make a reader try again, but must not give it anything but this. */
+    static void assertValueOrRetry(Response response, String value) {
+        if (response.getCode() != Response.Code.RETRY) {
+            assertThat(response.getCode()).isEqualTo(Response.Code.OK);
+            assertThat(response.getValue().toStringUtf8()).isEqualTo(value);
+        }
+    }
+
+    /** A key in that bucket of a file of that size. A transaction's shortest key is its primary. */
+    static String keyIn(int bucket, int buckets, String name) {
+        return IntStream.iterate(100, i -> i + 1)
+                .mapToObj(i -> name + i + "/")
+                .filter(key -> Lh.address(Keys.hash(Recorded.encode(key)), buckets) == bucket)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Writes until the operator sees a file of this size. */
+    void growTo(int buckets) {
+        while (cluster.layout.buckets() < buckets) {
+            assertThat(fillers).as("the file grows").isLessThan(40 * buckets);
+            put("filler" + fillers++ + "/", ".".repeat(BUCKET_BYTES / 10));
+            world.run(300 * MILLI);
+        }
+    }
+
+    void drain(Host host) {
+        Request.Builder drain =
+                Request.newBuilder().setAdmin(AdminRequest.newBuilder().setDrain(id(host)));
+        assertThat(send(drain).getCode()).isEqualTo(Response.Code.OK);
+    }
+
+    int id(Host host) {
+        return cluster.member(host).orElseThrow().getId();
+    }
+
+    Host leader(int group) {
+        eventually("a leader is elected", () -> cluster.leader(group).isPresent());
+        return cluster.leader(group).orElseThrow();
+    }
+
+    List<Host> followers(int group) {
+        List<Host> followers = new ArrayList<>();
+        cluster.layout.replicas(group).forEach(id -> followers.add(cluster.host(id)));
+        followers.remove(leader(group));
+        return followers;
+    }
+
+    static Optional<NodeInfo.Replica> replica(Host host, int group) {
+        return host.inspect().getReplicasList().stream()
+                .filter(replica -> replica.getGroup() == group)
+                .findFirst();
+    }
+
+    long locks() {
+        return cluster.running().stream()
+                .mapToLong(host -> host.inspect().getLockCount())
+                .sum();
+    }
+
+    long counter(String name) {
+        return cluster.running().stream()
+                .mapToLong(host -> host.inspect().getCountersOrThrow(name))
+                .sum();
+    }
+
+    <M extends Message> Hold<M> hold(Class<M> type, Predicate<M> test) {
+        return new Hold<>(cluster.wires, type, test);
+    }
+
+    /** Cuts it off from all nodes and from the clients so far, but not from {@link #ask}. Returns the repair. */
+    Runnable isolate(Port port) {
+        List<Port> others = new ArrayList<>(cluster.wires.ports());
+        others.removeIf(other -> other.endpoint() instanceof Probe);
+        Wires.Cut in = cluster.wires.cut(others, List.of(port), false);
+        Wires.Cut out = cluster.wires.cut(List.of(port), others, false);
+        return () -> {
+            in.repair();
+            out.repair();
+        };
+    }
+
+    void seconds(int seconds) {
+        world.run(seconds * SECOND);
+    }
+}
