@@ -38,12 +38,12 @@ public final class Layout {
         header = table.toBuilder().clearSince().clearMembers().clearPlacements().build();
         deltas.clear();
         for (Member member : table.getMembersList()) {
-            if (!member.equals(members.put(member.getId(), member))) {
-                if (memberVersions.length <= member.getId()) {
-                    memberVersions = Arrays.copyOf(memberVersions, member.getId() * 3 / 2 + 1);
-                }
-                memberVersions[member.getId()] = table.getVersion();
+            members.put(member.getId(), member);
+            if (memberVersions.length <= member.getId()) {
+                memberVersions = Arrays.copyOf(memberVersions, member.getId() * 3 / 2 + 1);
             }
+            // Even if it looks unchanged: it may have differed in a version that this copy skips and another holds.
+            memberVersions[member.getId()] = table.getVersion();
         }
         table.getPlacementsList().forEach(placements::put);
         return true;

@@ -164,7 +164,10 @@ public final class Raft {
 
     /** The owner has dropped the state machine. */
     public void hollow() {
+        // The leader that sends a snapshot must hear at once when it is in, while it still has the entries after it.
+        int sender = leading == null ? leaderId : 0;
         becomeFollower();
+        leaderId = sender;
         hollow = true;
         dropTail();
     }

@@ -68,7 +68,7 @@ public final class Node {
         checkpoints.recover();
         startedEmpty = !membership.isMember();
         if (settings.isOn(Setting.TRUST_DISK)) {
-            trustDisk();
+            trustDisk(false);
         }
     }
 
@@ -174,7 +174,7 @@ public final class Node {
             return Response.newBuilder()
                     .setTable(context.layout.since(request.getFetchTable().getSince()));
         } else if (admin.hasTrust()) {
-            return trustDisk()
+            return trustDisk(true)
                     ? Response.newBuilder()
                     : refusal(Code.INVALID, "the node started with an empty or damaged disk, which can't be current");
         }
@@ -190,9 +190,13 @@ public final class Node {
         }
     }
 
-    private boolean trustDisk() {
+    /**
+     * A replica may be blank because its node missed the split that made it, or because an earlier start found the disk
+     * empty. Only somebody who is asked at the time can know which.
+     */
+    private boolean trustDisk(boolean evenBlanks) {
         for (Replica replica : replicas.all()) {
-            if (!startedEmpty && replica.raft().lastIndex() > 0) {
+            if (!startedEmpty && (evenBlanks || replica.raft().lastIndex() > 0)) {
                 replicas.trust(replica);
             }
         }
