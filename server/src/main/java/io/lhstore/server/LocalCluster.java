@@ -172,7 +172,7 @@ public final class LocalCluster implements AutoCloseable {
                 true,
                 nodes().mapToObj(node -> options.adjust(node, earlier.get(node - 1)))
                         .toList()));
-        startAll(nodes());
+        startAll(nodes(), true);
         try (Store store = builder().timeout(SERVE_PATIENCE).connect()) {
             store.admin().awaitHealthy();
         }
@@ -195,7 +195,7 @@ public final class LocalCluster implements AutoCloseable {
             Certificates.create(folder.resolve("certs"), List.of(), Duration.ofDays(3650));
         }
         try {
-            startAll(nodes());
+            startAll(nodes(), true);
             try (Store store = builder().timeout(SERVE_PATIENCE).connect()) {
                 store.admin().init(options.replicas, options.buckets, options.bucketBytes, options.retention);
                 save(new Plan(true, launches));
@@ -208,7 +208,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts a node unless it is running, and returns once it listens. */
     public void start(int node) {
-        startAll(IntStream.of(node));
+        startAll(IntStream.of(node), false);
     }
 
     /** Starts one more node, like the last, and returns its number once it listens. */
@@ -293,7 +293,7 @@ public final class LocalCluster implements AutoCloseable {
         return Optional.of(folder.resolve("certs").resolve(role)).filter(Files::exists);
     }
 
-    private void startAll(IntStream nodes) {
+    private void startAll(IntStream nodes, boolean unlessRemoved) {
         List<String> shared = new ArrayList<>();
         shared.add("--join");
         shared.add(String.join(
@@ -304,7 +304,7 @@ public final class LocalCluster implements AutoCloseable {
                     List.of("--end-with", Long.toString(ProcessHandle.current().pid())));
         }
         nodes.filter(node -> running(node).isEmpty())
-                .mapToObj(node -> process(node).start(launch(node), shared))
+                .mapToObj(node -> process(node).start(launch(node), shared, unlessRemoved))
                 .toList()
                 .forEach(Runnable::run);
     }

@@ -52,8 +52,8 @@ final class NodeProcess {
                 .filter(process -> read(proc(process).resolve("cmdline")).contains("\0" + data() + "\0"));
     }
 
-    /** Returns at once, with the wait until the node listens. */
-    Runnable start(Launch launch, List<String> moreArguments) {
+    /** Returns at once, with the wait until the node listens. An {@code optional} one may prove to be removed. */
+    Runnable start(Launch launch, List<String> moreArguments, boolean optional) {
         recorded()
                 .filter(process -> read(proc(process).resolve("cmdline")).isEmpty())
                 .ifPresent(this::awaitExit);
@@ -84,13 +84,13 @@ final class NodeProcess {
             int earlier = read(log()).length();
             Process process = builder.start();
             Files.writeString(folder.resolve("pid"), process.pid() + "\n");
-            return () -> awaitListening(process, earlier);
+            return () -> awaitListening(process, earlier, optional);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private void awaitListening(Process process, int earlierLog) {
+    private void awaitListening(Process process, int earlierLog, boolean optional) {
         BooleanSupplier listens = () -> read(log()).indexOf(NodeServer.LISTENING, earlierLog) >= 0;
         await("start", START_PATIENCE, () -> !process.isAlive() || listens.getAsBoolean());
         if (!listens.getAsBoolean()) {
@@ -101,6 +101,9 @@ final class NodeProcess {
                     .findFirst()
                     .map(line -> line.replaceFirst("^lhstore: ", ""))
                     .orElse("see " + log());
+            if (optional && cause.contains("was removed from its cluster")) {
+                return;
+            }
             throw new IllegalStateException(folder.getFileName() + " did not start: " + cause);
         }
     }
