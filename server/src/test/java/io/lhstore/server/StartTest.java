@@ -1,0 +1,164 @@
+package io.lhstore.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.lhstore.client.Key;
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.Store;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+/** What a node refuses to start with, and the launcher. */
+@Timeout(180)
+class StartTest {
+    private static final Key KEY = Key.of("kept");
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path folder;
+
+    private static NodeConfig config(String arguments) {
+        return CommandLine.populateCommand(new NodeCommand(), ("--data unused " + arguments).split(" "))
+                .config();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "--listen 0.0.0.0:7400 --advertise a:1,  without TLS",
+        "--listen [::]:7400 --advertise a:1,     without TLS",
+        "--listen 0.0.0.0:7400 --insecure,       --advertise",
+        "--listen 7400,                          HOST:PORT",
+        "--join a:99999,                         65535",
+        "--memory 100MiB,                        at least 512MiB",
+        "--role boss,                            unknown role",
+        "--set speed=11,                         unknown setting",
+        "--set tick-millis=-1,                   -1",
+        "--tls nowhere,                          ca.crt"
+    })
+    void badOptionsAreNamed(String arguments, String message) {
+        assertThatThrownBy(() -> config(arguments)).hasMessageContaining(message);
+    }
+
+    @Test
+    void beyondLoopbackNeedsTheNodeCertificateOrInsecure() throws IOException {
+        String open = "--listen 0.0.0.0:7400 --advertise a:1 ";
+        Certificates.create(folder, List.of(), Duration.ofDays(1));
+        assertThat(config(open + "--insecure").network().tls()).isNull();
+        assertThat(config(open + "--tls " + folder.resolve("node")).network().tls())
+                .isNotNull();
+        assertThatThrownBy(() -> config(open + "--tls " + folder.resolve("admin")))
+                .hasMessageContaining("node's certificate");
+        Files.move(folder.resolve("node"), folder.resolve("old"));
+        Certificates.create(folder, List.of(), Duration.ofHours(-1));
+        assertThatThrownBy(() -> config(open + "--tls " + folder.resolve("node")))
+                .hasMessageContaining("expired");
+    }
+
+    @Test
+    void aWrongFolderOrPortEndsTheNodeAndLosesNothing() throws Exception {
+        try (LocalCluster ours = LocalCluster.at(folder.resolve("ours"));
+                LocalCluster theirs = LocalCluster.at(folder.resolve("theirs"))) {
+            ours.up(LocalCluster.Options.forTests().nodes(3));
+            theirs.up(LocalCluster.Options.forTests().nodes(1).replicas(1));
+            put(theirs);
+            theirs.down();
+            String free = theirs.address(1);
+
+            assertRefused("in use by another", ours.data(1), free);
+            assertRefused("cannot listen", folder.resolve("new"), ours.address(1));
+            assertRefused("cluster", theirs.data(1), free, "--join", ours.addresses());
+            ours.kill(3);
+            assertRefused("not that of the node at " + ours.address(3), theirs.data(1), ours.address(3));
+            Path format = theirs.data(1).resolve("current/FORMAT");
+            String original = Files.readString(format);
+            Files.writeString(format, "lhstore data format 99\n");
+            assertRefused("format 99", theirs.data(1), free);
+            assertThatThrownBy(() -> theirs.start(1)).hasMessageContaining("format 99");
+            Files.writeString(format, original);
+
+            assertKept(theirs.up(LocalCluster.Options.forTests()));
+        }
+    }
+
+    @Test
+    void aClusterGrowsShrinksAndRestartsFromItsFolder() throws Exception {
+        try (LocalCluster cluster =
+                LocalCluster.at(folder).up(LocalCluster.Options.forTests().nodes(3))) {
+            put(cluster);
+            assertThat(cluster.add()).isEqualTo(4);
+            assertThat(folder.resolve("addresses")).hasContent(cluster.addresses());
+            assertThat(folder.resolve("node-4/pid"))
+                    .hasContent(Long.toString(cluster.running(4).orElseThrow().pid()));
+            try (Store store = cluster.builder().connect()) {
+                await().atMost(Duration.ofMinutes(1))
+                        .until(() -> store.admin().status().nodes().size() == 4);
+                cluster.kill(1);
+                await().atMost(Duration.ofMinutes(1))
+                        .ignoreException(RefusedException.class)
+                        .untilAsserted(() -> store.admin().remove(1));
+                store.admin().awaitHealthy();
+            }
+            LocalCluster.at(folder).down();
+            assertThat(cluster.running(2)).isEmpty();
+
+            // The id of a stopped node may pass to any other program.
+            Files.writeString(
+                    folder.resolve("node-2/pid"),
+                    Long.toString(ProcessHandle.current().pid()));
+            assertThat(cluster.running(2)).isEmpty();
+            assertKept(cluster.up(LocalCluster.Options.forTests()));
+            await().atMost(Duration.ofMinutes(1)).until(() -> cluster.running(1).isEmpty());
+            assertThat(cluster.log(1)).content().contains("removed");
+        }
+    }
+
+    private static void put(LocalCluster cluster) {
+        try (Store store = cluster.builder().connect()) {
+            store.transact(tx -> {
+                tx.put(KEY, new byte[] {7});
+                return null;
+            });
+        }
+    }
+
+    private static void assertKept(LocalCluster cluster) {
+        try (Store store = cluster.builder().connect()) {
+            Optional<byte[]> value = store.transact(tx -> tx.get(KEY));
+            assertThat(value).contains(new byte[] {7});
+        }
+    }
+
+    private static void assertRefused(String cause, Path data, String listen, String... more) throws Exception {
+        List<String> command =
+                new ArrayList<>(List.of(ProcessHandle.current().info().command().orElseThrow()));
+        command.addAll(NodeJvm.options(new MemoryBudget(MemoryBudget.MINIMUM), List.of()));
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), NodeCommand.class.getName()));
+        command.addAll(List.of("--data", data.toString(), "--listen", listen, "--memory", "512MiB"));
+        command.addAll(List.of(more));
+        Process node = new ProcessBuilder(command).redirectErrorStream(true).start();
+        try {
+            assertThat(node.waitFor(Duration.ofMinutes(1))).as("the node ended").isTrue();
+            List<String> output = new String(node.getInputStream().readAllBytes(), UTF_8)
+                    .lines()
+                    .toList();
+            assertThat(output.getLast()).startsWith("lhstore: ").contains(cause);
+            assertThat(node.exitValue()).isEqualTo(2);
+        } finally {
+            node.destroyForcibly();
+        }
+    }
+}
