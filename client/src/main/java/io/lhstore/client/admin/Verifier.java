@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  */
 final class Verifier {
     private static final int BUCKETS_AT_ONCE = 8;
-    private static final int PAGE_KEYS = 16_384;
+    private static final int PAGE_KEYS = 4096;
     private static final int LOOKS = 3;
     private static final int LOOK_AGAIN_MILLIS = 500;
 

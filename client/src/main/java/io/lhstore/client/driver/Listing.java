@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class Listing extends Spliterators.AbstractSpliterator<Entry> {
     private static final int PREFIXES_AHEAD = 16;
     /** A caller that wants only the first few columns should not pay for a full page. */
-    private static final int FIRST_PAGE_KEYS = 1024;
+    private static final int FIRST_PAGE_KEYS = 256;
 
-    private static final int PAGE_KEYS = 16_384;
+    private static final int PAGE_KEYS = 4096;
 
     interface Pages {
         CompletableFuture<Page> fetch(ByteString prefix, ByteString from, int limit);

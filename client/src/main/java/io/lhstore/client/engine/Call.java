@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A request that is sent, and sent again, until it has a final answer or its deadline passes. */
 final class Call {
+    private static final int SMALLEST_PAGE = 64;
+
     final Request.Builder request;
     final long deadline;
     final Consumer<Response> answered;
@@ -45,6 +47,14 @@ final class Call {
         return request.hasCommit()
                 || request.hasRollback()
                 || request.getOperationCase() == Request.OperationCase.OPERATION_NOT_SET;
+    }
+
+    /** A page that a node could not read in time would take as long again, for ever. Any page is a valid answer. */
+    void askForLess() {
+        if (request.getScan().getLimit() > SMALLEST_PAGE) {
+            request.getScanBuilder()
+                    .setLimit(Math.max(SMALLEST_PAGE, request.getScan().getLimit() / 4));
+        }
     }
 
     /** Why there has been no answer. A node's own explanation says more than a broken connection does. */

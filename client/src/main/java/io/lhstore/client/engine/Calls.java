@@ -156,7 +156,11 @@ final class Calls {
                             || response.getCode() == Response.Code.DISK_FULL;
                     call.rotation += fromLeader || (busy && call.isKeyed()) ? 0 : 1;
                     call.detail = reason(peer, response);
-                    retry(call, timers.now() - call.sentAt >= HELD_MILLIS && !busy);
+                    boolean held = timers.now() - call.sentAt >= HELD_MILLIS && !busy;
+                    if (held) {
+                        call.askForLess();
+                    }
+                    retry(call, held);
                 }
             }
         }
