@@ -66,6 +66,11 @@ public final class Layout {
         return delta.build();
     }
 
+    /** Whether the group is on that node, or on its way there. */
+    public static boolean names(Placement placement, int node) {
+        return placement.getReplicasList().contains(node) || placement.getTargetList().contains(node);
+    }
+
     public long version() {
         return header.getVersion();
     }

@@ -58,13 +58,19 @@ final class Cluster {
                 .setMachine("machine-" + number)
                 .setRole(role)
                 .build();
-        List<String> seeds = IntStream.rangeClosed(1, Math.max(SEEDS, Math.min(number, 8)))
-                .mapToObj(Cluster::address)
-                .toList();
-        Host host = new Host(world, wires, self, seeds, settings, hardware.get());
+        Host host = new Host(world, wires, self, this::seeds, settings, hardware.get());
         hosts.add(host);
         host.start();
         return host;
+    }
+
+    /** The operator keeps the list to join current. */
+    private List<String> seeds() {
+        return hosts.stream()
+                .filter(host -> !host.isDestroyed() && !spared.contains(host))
+                .map(host -> host.self().getAddress())
+                .limit(SEEDS)
+                .toList();
     }
 
     private static String address(int number) {

@@ -2,11 +2,13 @@ package io.lhstore.core.node;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.control.Genesis;
+import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketImage;
@@ -18,6 +20,7 @@ import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.Snapshot;
 import io.lhstore.protocol.wire.Table;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +35,9 @@ final class Membership {
     private final Replicas replicas;
     private final Period asking;
     private final Set<Integer> foreignNodes = new HashSet<>();
+
+    /** The groups that the table had here when the disk was found empty, until they are proven here or gone. */
+    private final List<Integer> unfilled = new ArrayList<>();
 
     /** One of the seeds has answered from this node's own cluster. */
     private boolean welcomed;
@@ -59,6 +65,11 @@ final class Membership {
         return context.self() != 0;
     }
 
+    /** Whether the disk was empty at this start, and may still lack something that an earlier one held. */
+    boolean isRefilling() {
+        return !unfilled.isEmpty();
+    }
+
     List<String> seeds() {
         return seeds;
     }
@@ -67,6 +78,8 @@ final class Membership {
         if (!asking.isDue()) {
             return;
         }
+        unfilled.removeIf(group -> !isPlacedHere(context.layout.placement(group))
+                || (replicas.find(group) instanceof Replica replica && replica.raft().isProven()));
         if (!(isMember() && welcomed) && !seeds.isEmpty()) {
             context.outbox.send(
                     seeds.get(context.random.nextInt(seeds.size())),
@@ -153,6 +166,9 @@ final class Membership {
      */
     private void enter(Table table) {
         follow(table);
+        table.getPlacementsList().stream()
+                .filter(this::isPlacedHere)
+                .forEach(placement -> unfilled.add(placement.getGroup()));
         for (int group = Groups.ORACLE; group < table.getParameters().getInitialBuckets(); group++) {
             Placement placement = context.layout.placement(group);
             ByteString state = initialState(group, table);
@@ -174,6 +190,10 @@ final class Membership {
                 }
             }
         }
+    }
+
+    private boolean isPlacedHere(@Nullable Placement placement) {
+        return placement != null && Layout.names(placement, context.self());
     }
 
     private static @Nullable ByteString initialState(int group, Table table) {

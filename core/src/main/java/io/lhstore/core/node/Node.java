@@ -44,7 +44,6 @@ public final class Node {
     private final Reporter reporter;
     private final Checkpoints checkpoints;
     private final Upkeep upkeep;
-    private final boolean startedEmpty;
 
     /**
      * Replays the log on the calling thread.
@@ -66,7 +65,6 @@ public final class Node {
         checkpoints = new Checkpoints(context, environment, replicas, membership);
         upkeep = new Upkeep(context, replicas, admission, environment.log());
         checkpoints.recover();
-        startedEmpty = !membership.isMember();
         if (settings.isOn(Setting.TRUST_DISK)) {
             trustDisk(false);
         }
@@ -195,12 +193,15 @@ public final class Node {
      * empty. Only somebody who is asked at the time can know which.
      */
     private boolean trustDisk(boolean evenBlanks) {
+        if (membership.isRefilling()) {
+            return false;
+        }
         for (Replica replica : replicas.all()) {
-            if (!startedEmpty && (evenBlanks || replica.raft().lastIndex() > 0)) {
+            if (evenBlanks || replica.raft().lastIndex() > 0) {
                 replicas.trust(replica);
             }
         }
-        return !startedEmpty;
+        return true;
     }
 
     private Machine load(int group, ByteString state) {

@@ -4,6 +4,7 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.Placement;
@@ -53,8 +54,7 @@ final class Mover {
     }
 
     private boolean names(Placement placement) {
-        return placement.getReplicasList().contains(context.self())
-                || placement.getTargetList().contains(context.self());
+        return Layout.names(placement, context.self());
     }
 
     private void step(Replica replica, Leader leader, Placement placement) {

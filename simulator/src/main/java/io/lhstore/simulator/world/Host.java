@@ -15,6 +15,7 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.simulator.world.Wires.Port;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,7 @@ public final class Host implements Wires.Endpoint {
     private final Wires wires;
     private final Dice dice;
     private final Member self;
-    private final List<String> seeds;
+    private final Supplier<List<String>> seeds;
     private final Settings settings;
     private final Hardware hardware;
     private final Port port;
@@ -41,7 +42,7 @@ public final class Host implements Wires.Endpoint {
     private boolean destroyed;
     private @Nullable Boot boot;
 
-    public Host(World world, Wires wires, Member self, List<String> seeds, Settings settings, Hardware hardware) {
+    public Host(World world, Wires wires, Member self, Supplier<List<String>> seeds, Settings settings, Hardware hardware) {
         this.world = world;
         this.wires = wires;
         this.dice = world.newDice();
@@ -226,7 +227,7 @@ public final class Host implements Wires.Endpoint {
         final Node node;
 
         Boot() {
-            node = new Node(self, seeds, settings, new Environment(this, lanes, disk.log(), disk.rows(), dice.split()));
+            node = new Node(self, seeds.get(), settings, new Environment(this, lanes, disk.log(), disk.rows(), dice.split()));
             loop.tickEvery(
                     settings.get(Setting.TICK_MILLIS) * World.MILLI,
                     () -> exitIfRemoved(() -> node.tick(clock.monotonicMillis(), clock.wallMillis())));

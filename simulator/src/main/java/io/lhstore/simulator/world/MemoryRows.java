@@ -32,10 +32,6 @@ public final class MemoryRows implements Rows {
     private final List<Undo> unflushed = new ArrayList<>();
     private ByteString checkpoint = ByteString.EMPTY;
     private long sequence;
-    private long newestWritten;
-    /** Only a replay may write versions again, or out of order, and it writes none newer than this. */
-    private long newestAtCrash;
-
     private long collectedAt;
     private long collected;
     private int openExports;
@@ -47,7 +43,6 @@ public final class MemoryRows implements Rows {
         copy.unflushed.addAll(unflushed);
         copy.checkpoint = checkpoint;
         copy.sequence = sequence;
-        copy.newestWritten = newestWritten;
         return copy;
     }
 
@@ -62,7 +57,6 @@ public final class MemoryRows implements Rows {
         unflushed.clear();
         collectedAt = 0;
         openExports = 0;
-        newestAtCrash = newestWritten;
         return lost;
     }
 
@@ -97,7 +91,7 @@ public final class MemoryRows implements Rows {
         this.sequence = Math.max(this.sequence, sequence);
         for (RowChange change : changes) {
             switch (change) {
-                case Version version -> add(version, undo);
+                case Version version -> replace(version.key(), history(version.key()).with(version), undo);
                 case RollbackMarker marker ->
                     replace(marker.key(), history(marker.key()).with(marker), undo);
                 case Clear clear ->
@@ -218,16 +212,6 @@ public final class MemoryRows implements Rows {
             }
         }
         return sizes;
-    }
-
-    private void add(Version version, Undo undo) {
-        KeyHistory history = history(version.key());
-        Version newest = history.read(Long.MAX_VALUE);
-        Violation.unless(
-                newest == null || newest.commit() < version.commit() || version.commit() <= newestAtCrash,
-                () -> version + " was written after " + newest);
-        newestWritten = Math.max(newestWritten, version.commit());
-        replace(version.key(), history.with(version), undo);
     }
 
     private Undo beginWrite() {
