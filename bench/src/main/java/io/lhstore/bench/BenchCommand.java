@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
             WorkloadCommand.ReadCommand.class,
             WorkloadCommand.BankCommand.class,
             WorkloadCommand.CounterCommand.class,
+            WorkloadCommand.OracleCommand.class,
             SizesCommand.class,
             MergeCommand.class
         })

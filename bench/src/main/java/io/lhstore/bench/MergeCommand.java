@@ -4,6 +4,7 @@ import io.lhstore.bench.load.Measurement;
 import io.lhstore.bench.workload.Checks;
 import io.lhstore.bench.workload.Clients;
 import io.lhstore.bench.workload.CrawlAudit;
+import io.lhstore.bench.workload.Stamps;
 import io.lhstore.bench.workload.Verdict;
 import java.nio.file.Path;
 import java.util.List;
@@ -72,10 +73,16 @@ final class MergeCommand implements Callable<Integer> {
 
     private Verdict checkTogether(List<ResultFile> files) {
         ResultFile.Commits first = files.getFirst().commits();
-        if (first == null) {
-            return Verdict.EMPTY;
-        }
         var checks = new Checks();
+        Stamps.Runs.checkDistinct(
+                files.stream()
+                        .map(ResultFile::timestamps)
+                        .filter(Objects::nonNull)
+                        .toList(),
+                checks);
+        if (first == null) {
+            return checks.verdict();
+        }
         var audit = new CrawlAudit(first.data(), checks);
         files.forEach(
                 file -> audit.include(Objects.requireNonNull(file.commits()).ledgers()));

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.util.StdConverter;
 import io.lhstore.bench.workload.Crawl;
 import io.lhstore.bench.workload.Dataset;
 import io.lhstore.bench.workload.Shard;
+import io.lhstore.bench.workload.Stamps;
 import io.lhstore.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,8 +21,8 @@ import java.util.zip.GZIPOutputStream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
-/** One generator's whole histograms and, for a crawl, its commits, as gzipped JSON. */
-record ResultFile(Report report, Shard shard, @Nullable Commits commits) {
+/** One generator's whole histograms and, for the checks across generators, its commits or timestamps, as gzipped JSON. */
+record ResultFile(Report report, Shard shard, @Nullable Commits commits, Stamps.@Nullable Runs timestamps) {
     private static final ObjectMapper JSON = new ObjectMapper()
             .registerModule(new SimpleModule()
                     .addSerializer(Histogram.class, new StdDelegatingSerializer(new ToBytes()))
@@ -35,7 +36,8 @@ record ResultFile(Report report, Shard shard, @Nullable Commits commits) {
                 shard,
                 workload instanceof Crawl crawl
                         ? new Commits(crawl.data(), every, crawl.commits().export(every))
-                        : null);
+                        : null,
+                workload instanceof Stamps stamps ? stamps.export(every) : null);
     }
 
     static ResultFile read(Path file) {

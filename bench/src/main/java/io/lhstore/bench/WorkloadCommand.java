@@ -13,6 +13,7 @@ import io.lhstore.bench.workload.Dataset;
 import io.lhstore.bench.workload.Increments;
 import io.lhstore.bench.workload.Read;
 import io.lhstore.bench.workload.Shard;
+import io.lhstore.bench.workload.Stamps;
 import io.lhstore.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -69,7 +70,10 @@ abstract class WorkloadCommand implements Callable<Integer> {
             description = "This is generator I of N, from 1. Rate, concurrency and clients are its own.")
     private String shardText = Shard.ONLY.toString();
 
-    @Option(names = "--start-at", paramLabel = "UNIX_SECONDS", description = "When the warm-up begins.")
+    @Option(
+            names = "--start-at",
+            paramLabel = "UNIX_SECONDS",
+            description = "When the warm-up begins. Until then the clients sleep, and their images grow stale.")
     private @Nullable Long startAt;
 
     @Option(names = "--result", paramLabel = "FILE", description = "Write a file for `bench merge`.")
@@ -78,7 +82,7 @@ abstract class WorkloadCommand implements Callable<Integer> {
     @Option(
             names = "--result-every",
             paramLabel = "K",
-            description = "Shrink that file: keep the commits of the hottest rows and of one other row in K.")
+            description = "Shrink that file: keep the hottest rows and one other row, or millisecond, in K.")
     private int resultEvery = 1;
 
     @Option(
@@ -111,7 +115,9 @@ abstract class WorkloadCommand implements Callable<Integer> {
             if (loadOnly) {
                 return 0;
             }
+            clients.introduce();
             awaitStart();
+            progress(clients.traffic());
             Measurement measurement;
             if (rate != null || concurrency != null) {
                 measurement = Run.start(workload, plan, cpu, (second, tally) -> {
@@ -127,6 +133,7 @@ abstract class WorkloadCommand implements Callable<Integer> {
                 }
                 measurement = found.best().map(RateSearch.Trial::measurement).orElse(found.peak());
             }
+            progress(clients.traffic());
             var report = new Report(spec.name(), seed, measurement, workload.audit(shard.count() == 1));
             if (resultFile != null) {
                 ResultFile.of(report, shard, workload, resultEvery).write(resultFile);
@@ -208,6 +215,20 @@ abstract class WorkloadCommand implements Callable<Integer> {
         @Override
         Workload workload(Clients clients) {
             return new Bank(clients, accounts);
+        }
+    }
+
+    @Command(name = "oracle", description = "Timestamps, checked for order and for repeats.")
+    static final class OracleCommand extends WorkloadCommand {
+        @Option(
+                names = "--batch",
+                paramLabel = "N",
+                description = "Timestamps in one arrival. Default: ${DEFAULT-VALUE}.")
+        private int batch = 1;
+
+        @Override
+        Workload workload(Clients clients) {
+            return new Stamps(clients, batch);
         }
     }
 

@@ -4,15 +4,20 @@ import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;
+import io.lhstore.client.Statistics;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -28,6 +33,29 @@ public record Clients(List<Store> stores) implements Target, AutoCloseable {
 
     public static Clients connect(int count, Supplier<Store> connect) {
         return new Clients(Stream.generate(connect).limit(Math.max(0, count)).toList());
+    }
+
+    /** Makes each client learn the cluster as it is now. */
+    public void introduce() {
+        stores.stream().map(Store::timestampAsync).toList().forEach(CompletableFuture::join);
+    }
+
+    /** What the clients have sent so far, and how well they aimed. */
+    public String traffic() {
+        List<Statistics> all = stores.stream().map(Store::statistics).toList();
+        Function<ToLongFunction<Statistics>, LongSummaryStatistics> over =
+                count -> all.stream().mapToLong(count).summaryStatistics();
+        return "%d clients, images from %d: %d requests in %d frames; forwarded %d once, %d twice, at most %d times; %d refused a third; %d adjustments"
+                .formatted(
+                        all.size(),
+                        over.apply(Statistics::image).getMin(),
+                        over.apply(Statistics::requests).getSum(),
+                        over.apply(Statistics::frames).getSum(),
+                        over.apply(Statistics::forwardsOne).getSum(),
+                        over.apply(Statistics::forwardsTwo).getSum(),
+                        over.apply(Statistics::maxForwards).getMax(),
+                        over.apply(Statistics::refusedThird).getSum(),
+                        over.apply(Statistics::adjustments).getSum());
     }
 
     public Store store(long client) {
