@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
 
 /** Times each client call alone, from the smallest input to the largest, in steps of about ten. */
 @Command(
-        name = "sizes",
+        name = "calls",
         description = "Times each client call on small and large inputs. Leaves about 200 MB of rows named sizes-*.")
 final class SizesCommand implements Callable<Integer> {
     private static final int SMALL_VALUE_BYTES = 64;

@@ -86,8 +86,8 @@ public final class Compare implements Callable<Integer> {
     @Option(names = "--lhstore-option", description = "An argument for `cluster up`. May be repeated.")
     private List<String> lhstoreOptions = new ArrayList<>();
 
-    @Option(names = "--postgres-connections")
-    private int postgresConnections = 96;
+    @Option(names = "--postgres-connections", description = "Instead of the best number for the workload.")
+    private Optional<Integer> postgresConnections = Optional.empty();
 
     @Option(names = "--postgres-option", description = "name=value for postgresql.conf. May be repeated.")
     private List<String> postgresOptions = new ArrayList<>();
@@ -140,7 +140,8 @@ public final class Compare implements Callable<Integer> {
         var host = new Host(Files.createTempDirectory(scratch.toAbsolutePath(), "lhstore-compare"), serverCores, port);
         Deployment deployment = switch (system) {
             case lhstore -> new Lhstore(host, launcher.toAbsolutePath(), nodes, clients, lhstoreOptions);
-            case postgres -> new Postgres(host, programs, postgresConnections, postgresOptions);
+            case postgres ->
+                new Postgres(host, programs, postgresConnections.orElse(bestConnections(job)), postgresOptions);
             case etcd -> new Etcd(host, programs, etcdOptions);
         };
         Runnable cleanUp = () -> {
@@ -161,6 +162,15 @@ public final class Compare implements Callable<Integer> {
             Runtime.getRuntime().removeShutdownHook(onInterrupt);
             cleanUp.run();
         }
+    }
+
+    /** See journal/peers.md. */
+    private static int bestConnections(Job job) {
+        return switch (job) {
+            case crawl -> 96;
+            case hot -> 48;
+            case read -> 24;
+        };
     }
 
     private Workload workload(Job job, Target target) {
