@@ -1,6 +1,7 @@
 package io.lhstore.bench.chaos;
 
 import io.lhstore.client.admin.Admin;
+import io.lhstore.client.admin.Status;
 import io.lhstore.server.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -169,19 +171,14 @@ final class Nemesis {
         if (members.size() > firstSize) {
             Patience.awaitHealth(admin);
             forget(node);
+            awaitMember(node, "down", member -> member.state().equals("down"));
             admin.remove(node);
             Patience.awaitHealth(admin);
         }
     }
 
     private void retire(int node) {
-        Patience.await(
-                "an empty node " + node,
-                () -> admin.status().nodes().stream()
-                        .filter(member -> member.id() == node && (!member.up() || member.replicas() > 0))
-                        .map(Object::toString)
-                        .findAny()
-                        .orElse(null));
+        awaitMember(node, "empty", member -> member.up() && member.replicas() == 0);
         Patience.awaitHealth(admin);
         admin.remove(node);
         forget(node);
@@ -193,10 +190,17 @@ final class Nemesis {
             int node = cluster.add();
             members.add(node);
             journal.say("  node " + node + " added");
-            Patience.await(
-                    "node " + node,
-                    () -> admin.status().nodes().stream().anyMatch(member -> member.id() == node) ? null : "no member");
+            awaitMember(node, "up", Status.Node::up);
         }
+    }
+
+    private void awaitMember(int node, String state, Predicate<Status.Node> reached) {
+        Patience.await("node " + node + " being " + state, () -> {
+            List<Status.Node> found = admin.status().nodes().stream()
+                    .filter(member -> member.id() == node)
+                    .toList();
+            return found.stream().anyMatch(reached) ? null : found.toString();
+        });
     }
 
     private void forget(int node) {
