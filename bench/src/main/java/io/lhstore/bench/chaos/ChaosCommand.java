@@ -35,7 +35,7 @@ public final class ChaosCommand implements Callable<Integer> {
     private static final int PROXY_PORT_OFFSET = 100;
 
     /** Small enough that splits, repair, checkpoints, snapshots and clean-up go on all the time. */
-    private static final long BUCKET_BYTES = 32 << 10;
+    private static final long BUCKET_BYTES = 128 << 10;
 
     private static final Duration RETENTION = Duration.ofSeconds(5);
     private static final List<String> SETTINGS = List.of(
@@ -67,6 +67,9 @@ public final class ChaosCommand implements Callable<Integer> {
 
     @Option(names = "--replicas", paramLabel = "N", description = "3 (the default) or 5.")
     private int replicas = 3;
+
+    @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Change a setting of every node.")
+    private List<String> settings = List.of();
 
     @Option(names = "--port", paramLabel = "PORT", description = "The first of 200 ports to use. Default: free ones.")
     private int port;
@@ -120,7 +123,7 @@ public final class ChaosCommand implements Callable<Integer> {
                     .buckets(1)
                     .bucketBytes(BUCKET_BYTES)
                     .retention(RETENTION)
-                    .arguments(node -> SETTINGS.stream()
+                    .arguments(node -> Stream.concat(SETTINGS.stream(), settings.stream())
                             .flatMap(setting -> Stream.of("--set", setting))
                             .toList())
                     .advertise(node -> proxies.computeIfAbsent(

@@ -32,10 +32,6 @@ final class Journal {
         counts.merge(what, 1L, Long::sum);
     }
 
-    long countOf(String what) {
-        return counts.getOrDefault(what, 0L);
-    }
-
     String counts() {
         return counts.toString();
     }

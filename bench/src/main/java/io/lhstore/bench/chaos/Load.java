@@ -7,11 +7,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
 /** Workers on clients of every kind, a scanner, and the checker that follows them. */
 final class Load implements AutoCloseable {
-    private static final int WORKERS_PER_STORE = 8;
+    private static final int WORKERS_PER_STORE = 6;
+    /** So near the time of a commit that many end with an unknown outcome. */
+    private static final Duration HASTY = Duration.ofMillis(10);
+
     private static final Duration IMPATIENT = Duration.ofMillis(700);
     private static final Duration PATIENT = Duration.ofSeconds(10);
     private static final Duration SCAN_GAP = Duration.ofSeconds(5);
@@ -31,6 +35,7 @@ final class Load implements AutoCloseable {
         this.journal = journal;
         hire("usual", cluster.get().timeout(PATIENT));
         hire("impatient", cluster.get().timeout(IMPATIENT));
+        hire("hasty", cluster.get().timeout(HASTY));
         hire("no-hints", cluster.get().timeout(PATIENT).hints(false));
         hire("frozen", cluster.get().timeout(PATIENT).hints(false).frozenImage(true));
     }
@@ -48,7 +53,7 @@ final class Load implements AutoCloseable {
         Duration gap = Duration.ofSeconds(workers.size()).dividedBy(rate);
         workers.forEach(worker -> repeat(gap, worker::step));
         repeat(SCAN_GAP, () -> {
-            Worker scanner = workers.get((int) (journal.countOf("scan") % stores.size()) * WORKERS_PER_STORE);
+            Worker scanner = workers.get(ThreadLocalRandom.current().nextInt(workers.size()));
             scanner.tolerate(scanner::scan);
         });
         repeat(Duration.ofSeconds(1), this::check);
@@ -82,6 +87,8 @@ final class Load implements AutoCloseable {
             Worker worker = workers.get(i);
             Patience.await("a commit by every client", () -> worker.tolerate(worker::transact) ? null : "none yet");
         }
+        stores.forEach(
+                store -> history.forwarded("a request", store.statistics().maxForwards()));
         new Worker("last", patient, history, keys, journal).scan();
         report(history.finish());
     }

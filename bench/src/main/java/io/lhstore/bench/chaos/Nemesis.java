@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,6 +34,7 @@ final class Nemesis {
         CUT_LINKS,
         DEAFEN,
         MUTE,
+        FLAKY,
         WIPE,
         OLD_DISK,
         REPLACE_NODE,
@@ -43,6 +45,8 @@ final class Nemesis {
             List.of(Fault.KILL, Fault.KILL, Fault.PAUSE, Fault.ISOLATE, Fault.SPLIT_BRAIN, Fault.CUT_LINKS, Fault.MUTE);
     /** Each takes another port. */
     private static final int MOST_NODES_ADDED = 20;
+
+    private static final int FRAMES_PER_LOSS = 300;
 
     private final LocalCluster cluster;
     private final Switchboard network;
@@ -97,7 +101,7 @@ final class Nemesis {
             default -> {}
         }
         journal.count(fault.name());
-        journal.say(fault + (fault == Fault.KILL_ALL ? "" : " node " + node));
+        journal.say(fault + (fault == Fault.KILL_ALL || fault == Fault.FLAKY ? "" : " node " + node));
         switch (fault) {
             case KILL -> {
                 kill(node);
@@ -125,6 +129,7 @@ final class Nemesis {
             }
             case DEAFEN -> network.cut((from, to) -> to == node);
             case MUTE -> network.cut((from, to) -> from == node);
+            case FLAKY -> network.cut((from, to) -> ThreadLocalRandom.current().nextInt(FRAMES_PER_LOSS) == 0);
             case WIPE -> {
                 kill(node);
                 delete(cluster.data(node));

@@ -19,8 +19,10 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** One client thread, which uses the public API in every way that it can and records all of it. */
 final class Worker {
-    /** How far back old snapshots read: beyond the retention of a local run, so that they race the clean-up. */
-    static final long PAST = Timestamps.ofMillis(15_000);
+    /** How far back snapshots go in short spells, to race the clean-up. All the time, they would only hold it up. */
+    static final long PAST = Timestamps.ofMillis(45_000);
+
+    private static final long RECENT = Timestamps.ofMillis(3000);
 
     private record Unsettled(Attempt attempt, String handle) {}
 
@@ -178,8 +180,9 @@ final class Worker {
         long timestamp;
         Attempt attempt;
         synchronized (history) {
-            long wanted =
-                    random.nextBoolean() ? lastCommit + random.nextInt(2) : history.newest() - random.nextLong(PAST);
+            boolean far = history.newest() % PAST < PAST / 10;
+            long earliest = history.newest() - random.nextLong(far ? PAST : RECENT);
+            long wanted = random.nextBoolean() ? Math.max(earliest, lastCommit + random.nextInt(2)) : earliest;
             timestamp = Math.max(wanted, Math.max(1, history.oldest()));
             attempt = history.beginAt(name, timestamp);
         }
