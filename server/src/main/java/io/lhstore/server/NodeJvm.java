@@ -7,8 +7,9 @@ import picocli.CommandLine.TypeConversionException;
 
 /** The JVM options of a node. A heap is sized before the JVM starts, so the launcher script asks this program first. */
 public final class NodeJvm {
-    /** The C library would keep a pool of freed memory for every thread. */
-    static final Map<String, String> ENVIRONMENT = Map.of("MALLOC_ARENA_MAX", "2");
+    /** The C library would keep a pool of freed memory for every thread, and RocksDB's memory in small pages. */
+    static final Map<String, String> ENVIRONMENT =
+            Map.of("MALLOC_ARENA_MAX", "2", "GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
 
     private NodeJvm() {}
 
@@ -40,6 +41,7 @@ public final class NodeJvm {
                 "--sun-misc-unsafe-memory-access=allow",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+UseCompactObjectHeaders",
+                "-XX:+UseTransparentHugePages",
                 // Its memory-mapped file can stall a collection for as long as the disk is busy.
                 "-XX:+PerfDisableSharedMem",
                 "-Dio.netty.leakDetection.level=disabled",

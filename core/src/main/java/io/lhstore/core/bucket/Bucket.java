@@ -15,12 +15,12 @@ import io.lhstore.protocol.wire.BucketImage;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Commands;
 import io.lhstore.protocol.wire.LogPoint;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiFunction;
 
 /** A bucket as of its last applied entry. Locks live here and in the log; only their outcomes reach the rows. */
@@ -28,7 +28,7 @@ public final class Bucket implements Machine {
     private final int number;
     private final SharedRows rows;
     private final BiFunction<Bucket, Tenure, Service> services;
-    private final Map<ByteString, Command> locks = new HashMap<>();
+    private final Long2ObjectMap<Command> locks = new Long2ObjectOpenHashMap<>();
     private final List<LogPoint> splits;
     private int level;
     private long fence;
@@ -116,28 +116,31 @@ public final class Bucket implements Machine {
     }
 
     private void lock(Command lock) {
-        if (locks.put(lock.getKey(), lock) != null) {
-            throw new IllegalStateException("a key of bucket " + number + " was locked twice");
+        if (locks.put(lock.getLock(), lock) != null) {
+            throw new IllegalStateException("two locks of bucket " + number + " have one number");
         }
         lockBytes += size(lock);
     }
 
-    private void commit(Command commit) {
-        Command lock = locks.remove(commit.getKey());
-        if (lock == null || lock.getStart() != commit.getStart()) {
-            throw new IllegalStateException("a commit in bucket " + number + " has no lock");
+    private Command unlock(long lockNumber) {
+        Command lock = locks.remove(lockNumber);
+        if (lock == null) {
+            throw new IllegalStateException("bucket " + number + " has no lock " + lockNumber);
         }
         lockBytes -= size(lock);
+        return lock;
+    }
+
+    private void commit(Command commit) {
+        Command lock = unlock(commit.getLock());
         newest = Math.max(newest, commit.getCommit());
         rows.change(new RowChange.Version(
                 lock.getKey(), lock.getStart(), commit.getCommit(), lock.hasValue() ? lock.getValue() : null));
     }
 
     private void rollBack(Command rollback) {
-        Command lock = locks.get(rollback.getKey());
-        if (lock != null && lock.getStart() == rollback.getStart()) {
-            locks.remove(lock.getKey());
-            lockBytes -= size(lock);
+        if (rollback.getLock() != 0) {
+            unlock(rollback.getLock());
         }
         newest = Math.max(newest, rollback.getStart());
         rows.change(new RowChange.RollbackMarker(rollback.getKey(), rollback.getStart()));
@@ -154,9 +157,8 @@ public final class Bucket implements Machine {
         List<Command> moved = locks.values().stream()
                 .filter(lock -> !kept.contains(Keys.position(lock.getKey())))
                 .toList();
-        moved.forEach(lock -> locks.remove(lock.getKey()));
+        moved.forEach(lock -> unlock(lock.getLock()));
         Bucket child = new Bucket(childNumber, image().addAllLocks(moved).build(), rows, services);
-        lockBytes -= child.lockBytes;
         replica.fork(childNumber, child);
     }
 

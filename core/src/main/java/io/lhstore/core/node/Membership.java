@@ -79,7 +79,8 @@ final class Membership {
             return;
         }
         unfilled.removeIf(group -> !isPlacedHere(context.layout.placement(group))
-                || (replicas.find(group) instanceof Replica replica && replica.raft().isProven()));
+                || (replicas.find(group) instanceof Replica replica
+                        && replica.raft().isProven()));
         if (!(isMember() && welcomed) && !seeds.isEmpty()) {
             context.outbox.send(
                     seeds.get(context.random.nextInt(seeds.size())),

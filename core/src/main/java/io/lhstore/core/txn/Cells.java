@@ -33,6 +33,7 @@ final class Cells {
     private final long inherited;
 
     private long fence;
+    private long lastLockNumber;
 
     Cells(Bucket bucket, Tenure tenure, RecentWrites recentWrites) {
         this.tenure = tenure;
@@ -45,6 +46,7 @@ final class Cells {
         for (Command lock : bucket.locks()) {
             Cell cell = obtain(lock.getKey());
             cell.lock = lock;
+            lastLockNumber = Math.max(lastLockNumber, lock.getLock());
             cell.lockedAt = context.now();
         }
     }
@@ -101,7 +103,8 @@ final class Cells {
         });
     }
 
-    Batch lock(Cell cell, Command lock) {
+    Batch lock(Cell cell, Command.Builder command) {
+        Command lock = command.setLock(++lastLockNumber).build();
         cell.lock = lock;
         cell.lockedAt = context.now();
         cell.lockBatch = proposals.add(lock, cell);
@@ -111,13 +114,18 @@ final class Cells {
     /** With {@code deciding}, this is the primary, and nobody may rely on the commit until it is applied. */
     Batch commit(Cell cell, long commit, boolean deciding) {
         Command lock = Objects.requireNonNull(cell.lock);
-        Command.Builder command = Command.newBuilder().setKind(Command.Kind.COMMIT);
+        Command.Builder command =
+                Command.newBuilder().setKind(Command.Kind.COMMIT).setCommit(commit);
         return conclude(cell, command, lock.getStart(), commit, lock.hasValue() ? lock.getValue() : null, deciding);
     }
 
     /** Leaves a marker, lock or no lock, so that a late prewrite is refused. */
     Batch rollBack(Cell cell, long start, boolean deciding) {
-        return conclude(cell, Command.newBuilder().setKind(Command.Kind.ROLLBACK), start, 0, null, deciding);
+        Command.Builder command = Command.newBuilder()
+                .setKind(Command.Kind.ROLLBACK)
+                .setKey(cell.key)
+                .setStart(start);
+        return conclude(cell, command, start, 0, null, deciding);
     }
 
     void afterUnlock(Cell cell, Runnable action) {
@@ -130,8 +138,10 @@ final class Cells {
 
     private Batch conclude(
             Cell cell, Command.Builder command, long start, long commit, @Nullable ByteString value, boolean deciding) {
-        Batch batch = proposals.add(
-                command.setKey(cell.key).setStart(start).setCommit(commit).build(), cell);
+        if (cell.isLockedBy(start)) {
+            command.setLock(Objects.requireNonNull(cell.lock).getLock());
+        }
+        Batch batch = proposals.add(command.build(), cell);
         cell.outcomes = new Cell.Outcome(start, commit, value, batch, cell.outcomes);
         recentWrites.record(cell.key, Math.max(start, commit));
         if (deciding) {

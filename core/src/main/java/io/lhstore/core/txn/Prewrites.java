@@ -84,14 +84,14 @@ final class Prewrites {
                 || cell.outcomeOf(request.getTimestamp()) != null;
     }
 
-    private static Command lockFor(Request request) {
+    private static Command.Builder lockFor(Request request) {
         Request.Prewrite prewrite = request.getPrewrite();
         Command.Builder lock = Command.newBuilder()
                 .setKind(Command.Kind.LOCK)
                 .setKey(request.getKey())
                 .setStart(request.getTimestamp())
                 .setPrimary(prewrite.getPrimary());
-        return (prewrite.hasValue() ? lock.setValue(prewrite.getValue()) : lock).build();
+        return prewrite.hasValue() ? lock.setValue(prewrite.getValue()) : lock;
     }
 
     private void refuse(Call call) {
