@@ -7,6 +7,7 @@ import com.sun.nio.file.ExtendedOpenOption;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -18,8 +19,14 @@ import org.slf4j.LoggerFactory;
 
 /** The file system under a data folder. Tests override it to fail. */
 class Disk {
+    interface Write<T> {
+        T run() throws IOException;
+    }
+
     private static final Logger LOG = LoggerFactory.getLogger(Disk.class);
     private static final long SPACE_POLL_MILLIS = 200;
+
+    private static final long FULL_BELOW_BYTES = 1 << 20;
 
     private final Path folder;
     private final FileStore store;
@@ -54,6 +61,25 @@ class Disk {
         }
     }
 
+    /** Repeats a write of about so many bytes for as long as it fails for lack of space. */
+    <T> T whenThereIsRoom(long bytes, Write<T> write) throws IOException {
+        boolean failedWithRoom = false;
+        while (true) {
+            try {
+                return write.run();
+            } catch (IOException e) {
+                // Java does not give the error's number, and space may have come back since the failure.
+                boolean full = freeBytes() < bytes + FULL_BELOW_BYTES;
+                if (full) {
+                    awaitSpace();
+                } else if (failedWithRoom) {
+                    throw e;
+                }
+                failedWithRoom = !full;
+            }
+        }
+    }
+
     /** Pauses a writer that found the disk full. To the node, a full disk is a hung one until there is room again. */
     void awaitSpace() throws IOException {
         if (closing) {
@@ -69,6 +95,24 @@ class Disk {
 
     void stopWaiting() {
         closing = true;
+    }
+
+    /** Fills the buffer from its start, or as much of it as the file has, and flips it. */
+    static ByteBuffer read(FileChannel file, long offset, ByteBuffer into) throws IOException {
+        while (into.hasRemaining()) {
+            if (file.read(into, offset + into.position()) < 0) {
+                break;
+            }
+        }
+        return into.flip();
+    }
+
+    /** Writes the buffer from its start, and returns its length. */
+    static int write(FileChannel file, long offset, ByteBuffer bytes) throws IOException {
+        while (bytes.hasRemaining()) {
+            file.write(bytes, offset + bytes.position());
+        }
+        return bytes.limit();
     }
 
     /** Makes a file's contents, or a folder's names, durable. */

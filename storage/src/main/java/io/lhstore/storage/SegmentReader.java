@@ -40,13 +40,7 @@ final class SegmentReader implements AutoCloseable {
 
     /** Shorter than asked at the end of the file. */
     private ByteBuffer read(long offset, int length) throws IOException {
-        ByteBuffer bytes = ByteBuffer.allocate(Math.clamp(channel.size() - offset, 0, length));
-        while (bytes.hasRemaining()) {
-            if (channel.read(bytes, offset + bytes.position()) < 0) {
-                break;
-            }
-        }
-        return bytes.flip();
+        return Disk.read(channel, offset, ByteBuffer.allocate(Math.clamp(channel.size() - offset, 0, length)));
     }
 
     @Override

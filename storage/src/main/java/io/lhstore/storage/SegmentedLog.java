@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -189,31 +188,10 @@ final class SegmentedLog implements Log, AutoCloseable {
 
     private void append(LogBatch batch, int span, MemorySegment memory) throws IOException {
         LogFrame.encode(batch, salt, memory.asByteBuffer());
-        disk.syncData(writeWhenThereIsRoom(memory, LogFrame.HEADER_BYTES + batch.getSerializedSize(), span));
+        int used = LogFrame.HEADER_BYTES + batch.getSerializedSize();
+        disk.syncData(disk.whenThereIsRoom(span, () -> write(memory, used, span)));
         offset += span;
         last++;
-    }
-
-    private FileChannel writeWhenThereIsRoom(MemorySegment memory, int used, int span) throws IOException {
-        boolean retried = false;
-        while (true) {
-            try {
-                return write(memory, used, span);
-            } catch (IOException e) {
-                // Java does not give the error's number. Space may also have come back since the failure.
-                boolean full = disk.freeBytes() < span + MIN_SEGMENT_BYTES;
-                if (full && (spare.isEmpty() || tail == null)) {
-                    disk.awaitSpace();
-                } else if (full && offset > 0) {
-                    closeTail();
-                } else if (full) {
-                    Files.delete(spare.removeLast().file);
-                } else if (retried) {
-                    throw e;
-                }
-                retried = !full;
-            }
-        }
     }
 
     private FileChannel write(MemorySegment memory, int used, int span) throws IOException {
@@ -221,10 +199,7 @@ final class SegmentedLog implements Log, AutoCloseable {
         Segment segment = live.getLast();
         int length = offset + span > segment.size && span < GROWTH_BYTES ? span + GROWTH_BYTES : span;
         memory.asSlice(used, length - used).fill((byte) 0);
-        ByteBuffer bytes = memory.asByteBuffer().limit(length);
-        while (bytes.hasRemaining()) {
-            channel.write(bytes, offset + bytes.position());
-        }
+        Disk.write(channel, offset, memory.asByteBuffer().limit(length));
         segment.size = Math.max(segment.size, offset + length);
         bytesWritten.add(length);
         return channel;

@@ -1,24 +1,230 @@
 package io.lhstore.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.RowChange.Clear;
+import io.lhstore.core.io.RowChange.RollbackMarker;
+import io.lhstore.core.io.RowChange.SaveCheckpoint;
+import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.io.RowsContract;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.Range;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
+@Timeout(300)
 class RocksRowsTest extends RowsContract {
     private final TestFolder folder = new TestFolder();
 
     @TempDir
     Path path;
 
+    private DataFolder open;
+
     @Override
     protected Rows restart() {
-        return folder.reopen(path).rows();
+        open = folder.reopen(path);
+        return open.rows();
     }
 
     @AfterEach
     void close() {
         folder.close();
+    }
+
+    private void writeAll(int count, IntFunction<RowChange> change) {
+        for (int from = 0; from < count; from += 1000) {
+            write(IntStream.range(from, Math.min(count, from + 1000))
+                    .mapToObj(change)
+                    .toList());
+        }
+    }
+
+    private long metric(String name) {
+        return open.metrics().get(name);
+    }
+
+    private void collectUntil(long safePoint, BooleanSupplier done) throws InterruptedException {
+        while (!done.getAsBoolean()) {
+            rows.collect(safePoint);
+            Thread.sleep(10);
+        }
+    }
+
+    @Test
+    void findsEachOfAHundredThousandVersionsAndMarkers() {
+        int count = 100_000;
+        writeAll(2 * count, i -> i % 2 == 0 ? version(KEY, 10 + 5L * i, "v" + i) : new RollbackMarker(KEY, 5L * i));
+        for (int i = 0; i < 2 * count; i += 194) {
+            assertThat(rows.read(KEY, 11 + 5L * i)).isEqualTo(version(KEY, 10 + 5L * i, "v" + i));
+            assertThat(rows.outcome(KEY, 9 + 5L * i)).isEqualTo(10 + 5L * i);
+            assertThat(rows.outcome(KEY, 5L * (i + 1))).isEqualTo(Rows.ROLLED_BACK);
+        }
+        assertThat(drain(rows.export(Range.ALL))).hasSize(2 * count);
+    }
+
+    @Test
+    void listsARowWithAMillionColumns() {
+        int count = 1_000_000;
+        writeAll(count, i -> version(key("row", Long.toString(count + i * 7919L % count)), 10, ""));
+        List<Version> listed = scan(key("row", ""), Range.ALL, NOW, 5000);
+        assertThat(listed).hasSize(count);
+        for (int i = 0; i < count; i += 997) {
+            assertThat(listed.get(i).key()).isEqualTo(key("row", Integer.toString(count + i)));
+        }
+        assertThat(rows.sizes(List.of(Range.ALL))[0]).isCloseTo(20L * count, withinPercentage(2));
+    }
+
+    @Test
+    void holdsTheLargestKeysAndValues() {
+        ByteString key = key("r".repeat(Limits.ROW_BYTES), "c".repeat(Limits.COLUMN_BYTES));
+        List<RowChange> changes = List.of(
+                version(key, 10, "a".repeat(Limits.VALUE_BYTES)),
+                new RollbackMarker(key, 15),
+                version(key, 20, null),
+                version(key, 30, ""),
+                version(key, 40, "b".repeat(Limits.VALUE_BYTES)));
+        write(changes);
+        assertThat(rows.read(key, 11)).isEqualTo(changes.getFirst());
+        rows.flush();
+        assertThat(drain(restart().export(Range.ALL))).containsExactlyInAnyOrderElementsOf(changes);
+    }
+
+    @Test
+    void sizesOfAThousandSmallBucketsAreCloseAlsoAfterARestart() {
+        List<Range> ranges =
+                IntStream.range(0, 1024).mapToObj(i -> Range.of(i, 10)).toList();
+        long[] exact = new long[ranges.size()];
+        rows.sizes(ranges);
+        Random random = new Random(1);
+        writeAll(120_000, i -> {
+            Version version = version(key("row" + i, ""), 10, "v".repeat(random.nextInt(i % 5 == 0 ? 5000 : 100)));
+            exact[(int) (Keys.hash(version.key()) & 1023)] += Stored.bytesOf(version);
+            return version;
+        });
+        long[] sizes = rows.sizes(ranges);
+        for (int i = 0; i < exact.length; i++) {
+            assertThat(sizes[i]).isCloseTo(exact[i], withinPercentage(3));
+        }
+        write(new SaveCheckpoint(ByteString.EMPTY));
+        rows.flush();
+        assertThat(restart().sizes(ranges)).isEqualTo(sizes);
+    }
+
+    @Test
+    void sizesAndFilesLevelOffUnderOverwrites() {
+        long peak = 0;
+        for (int round = 1; round <= 60; round++) {
+            long commit = round * 100_000L;
+            writeAll(4000, i -> version(key("row" + i, ""), commit, "v".repeat(i % 2 == 0 ? 2000 : 200)));
+            rows.collect(commit - 100_000);
+            peak = Math.max(peak, metric("rows_value_file_bytes") + metric("rows_table_file_bytes"));
+            assertThat(rows.sizes(List.of(Range.ALL))[0]).isCloseTo(4000 * 1117L, withinPercentage(1));
+        }
+        assertThat(peak).isLessThan(12 * 4000 * 1117L);
+    }
+
+    @Test
+    void deletedAndClearedDataLeavesTheDiskWithoutFurtherWrites() throws InterruptedException {
+        Range cleared = Range.of(0, 1);
+        writeAll(40_000, i -> version(key("row" + i, ""), 10, "v".repeat(i % 2 == 0 ? 2000 : 500)));
+        write(version(KEY, 10, "k".repeat(5000)));
+        writeAll(40_000, i -> {
+            ByteString key = key("row" + i, "");
+            return cleared.contains(Keys.position(key)) ? new RollbackMarker(key, 15) : version(key, 20, null);
+        });
+        write(new Clear(cleared), version(KEY, 30, "k".repeat(6000)));
+        collectUntil(1 << 30, () -> drain(rows.export(Range.ALL)).size() == 1);
+        collectUntil(1 << 30, () -> metric("rows_value_file_bytes") + metric("rows_table_file_bytes") < 4 << 20);
+        assertThat(drain(restart().export(Range.ALL))).containsExactly(version(KEY, 30, "k".repeat(6000)));
+    }
+
+    @Test
+    void readersSeeEveryFinishedWriteWhileValuesAreDrainedMovedAndFreed() throws Exception {
+        int keys = 300;
+        AtomicLong written = new AtomicLong();
+        AtomicLong safePoint = new AtomicLong();
+        AtomicBoolean done = new AtomicBoolean();
+        // Key i is written in the rounds that are multiples of its period, so the rarely written ones get moved.
+        IntFunction<Integer> period = i -> i % 3 == 0 ? 200 : 1;
+        Callable<Object> reader = () -> {
+            for (int i = 0; !done.get(); i = (i + 7) % keys) {
+                long round = written.get();
+                ByteString key = key("row" + i, "");
+                long before = (round + 1) * 1000 + 1;
+                List<Version> listed =
+                        rows.scan(key, key, -1, before, 9, 1 << 20).versions();
+                Version read = rows.read(key, before);
+                if (safePoint.get() <= before) {
+                    assertThat(listed).containsExactly(read);
+                    assertThat(read).isEqualTo(inRound(i, round - round % period.apply(i)));
+                }
+            }
+            return true;
+        };
+        writeAll(keys, i -> inRound(i, 0));
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            List<Future<Object>> tasks = new ArrayList<>(List.of(threads.submit(reader), threads.submit(reader)));
+            tasks.add(threads.submit(() -> {
+                while (!done.get()) {
+                    safePoint.set(written.get() * 1000);
+                    rows.collect(safePoint.get());
+                    Thread.sleep(1);
+                }
+                return true;
+            }));
+            try {
+                for (int round = 1;
+                        round <= 600
+                                || (metric("rows_value_moved_bytes_total") == 0
+                                        && !tasks.getLast().isDone());
+                        round++) {
+                    for (int i = 0; i < keys; i++) {
+                        write(round % period.apply(i) == 0 ? List.of(inRound(i, round)) : List.of());
+                    }
+                    written.set(round);
+                }
+            } finally {
+                done.set(true);
+            }
+            for (Future<Object> task : tasks) {
+                task.get();
+            }
+        }
+    }
+
+    private static Version inRound(int row, long round) {
+        return version(key("row" + row, ""), (round + 1) * 1000, (row + ":" + round).repeat(row % 2 == 0 ? 400 : 1));
+    }
+
+    @Test
+    void callsAfterClosingFail() {
+        write(version(KEY, 10, "v"));
+        Rows.Export export = rows.export(Range.ALL);
+        folder.close();
+        assertThatThrownBy(() -> rows.read(KEY, NOW)).hasMessageContaining("closed");
+        assertThatThrownBy(() -> export.next(1)).hasMessageContaining("closed");
+        export.close();
     }
 }

@@ -6,7 +6,7 @@ import java.nio.file.Path;
 
 /** A data folder that a test opens again and again. */
 final class TestFolder implements AutoCloseable {
-    static final long MEMORY_BYTES = 64 << 20;
+    static final long MEMORY_BYTES = DataFolder.MIN_MEMORY_BYTES;
 
     private DataFolder open;
 

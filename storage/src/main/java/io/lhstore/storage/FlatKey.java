@@ -1,0 +1,33 @@
+package io.lhstore.storage;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+
+/** A key of either the versions or the notes, with what each lookup and write of it needs worked out once. */
+final class FlatKey {
+    private static final Hasher64 XXH3 = Hashing.xxh3_64();
+
+    final byte[] bytes;
+    final boolean isNote;
+    final long hash;
+
+    FlatKey(ByteString key) {
+        this(key.toByteArray(), false);
+    }
+
+    FlatKey(Note note) {
+        this(note.encode(), true);
+    }
+
+    private FlatKey(byte[] bytes, boolean isNote) {
+        this.bytes = bytes;
+        this.isNote = isNote;
+        this.hash = XXH3.hashBytesToLong(bytes);
+    }
+
+    long position() {
+        return ByteBuffer.wrap(bytes).getLong();
+    }
+}

@@ -1,0 +1,129 @@
+package io.lhstore.storage;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.DamagedException;
+import io.lhstore.core.io.RowChange.Version;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Snapshot;
+import org.rocksdb.Status;
+
+/** Looks up one key, in the stages and then in RocksDB. Nearly every read wants the newest version: one lookup. */
+final class History implements AutoCloseable {
+    /** A key's last version that committed before some time, and its first that did not. */
+    record Around(@Nullable Stored before, @Nullable Stored after) {}
+
+    private final Database database;
+    private final Staging staging;
+    private final Clears clears;
+    private final ValueLog values;
+    private final View newest = new View(View.NEWEST, null);
+
+    History(Database database, Staging staging, Clears clears, ValueLog values) {
+        this.database = database;
+        this.staging = staging;
+        this.clears = clears;
+        this.values = values;
+    }
+
+    @Nullable
+    Stored newest(ByteString key) throws RocksDBException {
+        return at(key, View.NEWEST);
+    }
+
+    boolean hasMarker(ByteString key, long start) throws RocksDBException {
+        return find(new FlatKey(new Note(key, start, true)), View.NEWEST) != null;
+    }
+
+    /** The last version that committed before the time, given the key's newest. */
+    @Nullable
+    Version read(@Nullable Stored newest, long time) throws RocksDBException {
+        for (Stored found = around(newest, time).before(); found != null; ) {
+            Version version = found.load(values);
+            if (version != null) {
+                return version;
+            }
+            // The value was moved after the lookup, so another lookup leads elsewhere.
+            Stored again = around(newest(found.key), time).before();
+            if (again != null && again.stamp() == found.stamp()) {
+                throw lostValue();
+            }
+            found = again;
+        }
+        return null;
+    }
+
+    static DamagedException lostValue() {
+        return new DamagedException("The rows point to a value whose file is gone", null);
+    }
+
+    /**
+     * A key's stamps rise with its commits, so this can bisect. It also tries the direct predecessor in each round,
+     * which is what ends the search, and is the usual answer.
+     */
+    Around around(@Nullable Stored newest, long time) throws RocksDBException {
+        if (newest == null || newest.commit() < time) {
+            return new Around(newest, null);
+        }
+        Stored after = newest;
+        // No version that committed at the time or later has a stamp up to this one.
+        long low = Math.max(0, time - 1);
+        while (true) {
+            Stored previous = at(newest.key, after.stamp() - 1);
+            if (previous == null || previous.commit() < time) {
+                return new Around(previous, after);
+            }
+            after = previous;
+            long middle = low + (after.stamp() - low) / 2;
+            Stored probe = at(newest.key, middle);
+            if (probe == null || probe.commit() < time) {
+                low = middle;
+            } else {
+                after = probe;
+            }
+        }
+    }
+
+    /** The version with the highest stamp up to this one. Null also if that stamp is below the floor. */
+    private @Nullable Stored at(ByteString key, long stamp) throws RocksDBException {
+        byte[] value = find(new FlatKey(key), stamp);
+        return value == null ? null : new Stored(key, value);
+    }
+
+    /** The same at a snapshot of RocksDB alone, which is exact only for a stamp since the key's last clear. */
+    @Nullable
+    Stored at(ByteString key, long stamp, Snapshot snapshot) throws RocksDBException {
+        byte[] value = get(key.toByteArray(), stamp, snapshot);
+        return value == null ? null : new Stored(key, value);
+    }
+
+    private byte @Nullable [] find(FlatKey key, long stamp) throws RocksDBException {
+        long cleared = clears.stampAt(key.position());
+        byte[] value = staging.find(key, stamp);
+        if (value == null) {
+            value = key.isNote ? database.rocks.get(database.notes, key.bytes) : get(key.bytes, stamp, null);
+        }
+        // Versions and notes both start with their stamp.
+        return value == null || value.length == 0 || ByteBuffer.wrap(value).getLong() < cleared ? null : value;
+    }
+
+    private byte @Nullable [] get(byte[] key, long stamp, @Nullable Snapshot snapshot) throws RocksDBException {
+        if (stamp == View.NEWEST && snapshot == null) {
+            return database.rocks.get(newest.options, key);
+        }
+        try (View view = new View(stamp, snapshot)) {
+            return database.rocks.get(view.options, key);
+        } catch (RocksDBException e) {
+            if (Database.is(e, Status.Code.InvalidArgument)) {
+                return null;
+            }
+            throw e;
+        }
+    }
+
+    @Override
+    public void close() {
+        newest.close();
+    }
+}

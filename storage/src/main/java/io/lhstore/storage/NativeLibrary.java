@@ -1,0 +1,80 @@
+package io.lhstore.storage;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SymbolLookup;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.RocksDB;
+
+/** RocksDB's shared library, and the one function of it that only its C interface offers. */
+final class NativeLibrary {
+    private static boolean loaded;
+
+    private NativeLibrary() {}
+
+    /** RocksDB's own way unpacks 17 MB into a temporary file, which every kill of the process would leave behind. */
+    static synchronized void load() throws IOException {
+        if (!loaded) {
+            Path unpacked = Files.createTempDirectory("lhstore-rocksdb");
+            try {
+                NativeLibraryLoader.getInstance().loadLibrary(unpacked.toString());
+                RocksDB.loadLibrary();
+            } finally {
+                Disk.deleteTree(unpacked);
+            }
+            loaded = true;
+        }
+    }
+
+    /** Raises {@code full_history_ts_low}, durably. Returns RocksDB's error, or null. */
+    static @Nullable String raiseHistoryFloor(RocksDB db, ColumnFamilyHandle family, byte[] timestamp) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment error = arena.allocate(ADDRESS);
+            Functions.RAISE.invokeExact(
+                    wrapper(arena, db.getNativeHandle()),
+                    wrapper(arena, family.getNativeHandle()),
+                    arena.allocateFrom(JAVA_BYTE, timestamp),
+                    (long) timestamp.length,
+                    error);
+            MemorySegment text = error.get(ADDRESS, 0);
+            if (text.equals(MemorySegment.NULL)) {
+                return null;
+            }
+            String message = text.reinterpret(Long.MAX_VALUE).getString(0);
+            Functions.FREE.invokeExact(text);
+            return message;
+        } catch (Throwable e) {
+            throw new IllegalStateException("Cannot call RocksDB", e);
+        }
+    }
+
+    /** A handle of the C interface is a struct that starts with the pointer that a Java object holds. */
+    private static MemorySegment wrapper(Arena arena, long pointer) {
+        return arena.allocateFrom(JAVA_LONG, pointer, 0);
+    }
+
+    /** Looked up on first use, when the library is loaded. */
+    private static final class Functions {
+        static final MethodHandle RAISE = find(
+                "rocksdb_increase_full_history_ts_low",
+                FunctionDescriptor.ofVoid(ADDRESS, ADDRESS, ADDRESS, JAVA_LONG, ADDRESS));
+        static final MethodHandle FREE = find("rocksdb_free", FunctionDescriptor.ofVoid(ADDRESS));
+
+        private static MethodHandle find(String name, FunctionDescriptor descriptor) {
+            return Linker.nativeLinker()
+                    .downcallHandle(SymbolLookup.loaderLookup().findOrThrow(name), descriptor);
+        }
+    }
+}

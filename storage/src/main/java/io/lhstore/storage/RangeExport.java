@@ -1,0 +1,168 @@
+package io.lhstore.storage;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.RowChange.RollbackMarker;
+import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.io.Rows;
+import io.lhstore.protocol.Range;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
+
+/** A range at a RocksDB snapshot: key by key, each key's versions oldest first, and then the markers. */
+final class RangeExport implements Rows.Export {
+    private static final int CHANGE_OVERHEAD_BYTES = 16;
+
+    private final Database database;
+    private final History history;
+    private final ValueLog values;
+    private final Range range;
+    private final RowWriter.Pinned pinned;
+    private final long safePoint;
+    private final Consumer<RangeExport> onClose;
+
+    /** Made on first use, so that the opening waits for neither a drain nor the disk. */
+    private @Nullable Cursor cursor;
+
+    private boolean released;
+
+    RangeExport(
+            Database database,
+            History history,
+            ValueLog values,
+            Range range,
+            RowWriter.Pinned pinned,
+            long safePoint,
+            Consumer<RangeExport> onClose) {
+        this.database = database;
+        this.history = history;
+        this.values = values;
+        this.range = range;
+        this.pinned = pinned;
+        this.safePoint = safePoint;
+        this.onClose = onClose;
+    }
+
+    /** A snapshot alone keeps neither older versions readable nor the files of large values. */
+    long floorLimit() {
+        return Math.min(safePoint - 1, pinned.stamp() + 1);
+    }
+
+    @Override
+    public List<RowChange> next(int bytes) {
+        return database.call(() -> read(Math.max(1, bytes)));
+    }
+
+    private synchronized List<RowChange> read(int bytes) throws RocksDBException {
+        if (released) {
+            throw new IllegalStateException("The export is closed");
+        }
+        if (cursor == null) {
+            cursor = new Cursor(Staging.join(pinned.snapshot()));
+        }
+        List<RowChange> changes = new ArrayList<>();
+        long size = 0;
+        for (Version version; size < bytes && (version = cursor.nextVersion()) != null; ) {
+            changes.add(version);
+            size += CHANGE_OVERHEAD_BYTES + Stored.bytesOf(version);
+        }
+        for (RollbackMarker marker; size < bytes && (marker = cursor.nextMarker()) != null; ) {
+            changes.add(marker);
+            size += CHANGE_OVERHEAD_BYTES + marker.key().size();
+        }
+        return changes;
+    }
+
+    @Override
+    public void close() {
+        database.ifOpen(this::release);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Where the drain failed, there is no snapshot to release.
+    synchronized void release() {
+        if (!released) {
+            released = true;
+            if (cursor != null) {
+                cursor.close();
+            }
+            pinned.snapshot().thenAccept(database.rocks::releaseSnapshot);
+            onClose.accept(this);
+        }
+    }
+
+    private final class Cursor {
+        private final Snapshot snapshot;
+        private final View view;
+        private final Slice notesEnd = new Slice(Database.after(range.last()));
+        private final ReadOptions notesOptions = new ReadOptions().setIterateUpperBound(notesEnd);
+        private final RocksIterator keys;
+        private final RocksIterator notes;
+
+        /** What is left of one key's versions, oldest first. Large values are not loaded yet. */
+        private final Deque<Stored> versions = new ArrayDeque<>();
+
+        Cursor(Snapshot snapshot) {
+            this.snapshot = snapshot;
+            view = View.until(Database.after(range.last()), snapshot);
+            keys = database.rocks.newIterator(view.options.setFillCache(false));
+            notes = database.rocks.newIterator(database.notes, notesOptions.setSnapshot(snapshot));
+            keys.seek(Database.startOf(range));
+            notes.seek(Database.startOf(range));
+        }
+
+        @Nullable
+        Version nextVersion() throws RocksDBException {
+            if (versions.isEmpty()) {
+                if (!Database.hasEntry(keys)) {
+                    return null;
+                }
+                findVersions(new Stored(UnsafeByteOperations.unsafeWrap(keys.key()), keys.value()));
+                keys.next();
+            }
+            Version version = versions.removeFirst().load(values);
+            if (version == null) {
+                throw History.lostValue();
+            }
+            return version;
+        }
+
+        private void findVersions(Stored newest) throws RocksDBException {
+            for (Stored version = newest; version != null; ) {
+                // A version whose value was moved is there twice, and the later copy counts.
+                if (versions.isEmpty() || versions.getFirst().commit() != version.commit()) {
+                    versions.addFirst(version);
+                }
+                version = version.commit() < safePoint ? null : history.at(newest.key, version.stamp() - 1, snapshot);
+            }
+        }
+
+        @Nullable
+        RollbackMarker nextMarker() throws RocksDBException {
+            while (Database.hasEntry(notes)) {
+                Note note = Note.decode(notes.key());
+                notes.next();
+                if (note.isMarker()) {
+                    return new RollbackMarker(note.key(), note.time());
+                }
+            }
+            return null;
+        }
+
+        void close() {
+            keys.close();
+            notes.close();
+            view.close();
+            notesOptions.close();
+            notesEnd.close();
+        }
+    }
+}

@@ -1,0 +1,259 @@
+package io.lhstore.storage;
+
+import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.RowChange.Clear;
+import io.lhstore.core.io.RowChange.RollbackMarker;
+import io.lhstore.core.io.RowChange.SaveCheckpoint;
+import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Range;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Snapshot;
+
+/** Puts the node's changes and the collector's in one order, gives each its stamp, and stages them. */
+final class RowWriter {
+    /** RocksDB as of a stamp, once the changes up to it have been drained. */
+    record Pinned(long stamp, CompletableFuture<Snapshot> snapshot) {}
+
+    private final Database database;
+    private final Staging staging;
+    private final ValueLog values;
+    private final History history;
+    private final Clears clears;
+    private final SizeSample sample;
+    private final ByteBuffer value = ByteBuffer.allocate(Stored.MAX_BYTES);
+
+    /** No version that was stored before this run has a later commit. */
+    private final long stampAtStart;
+
+    private final AtomicLong drainedStamp = new AtomicLong();
+    private final AtomicLong flushedStamp = new AtomicLong();
+    private long sequence;
+    private long stamp;
+    private long rotations;
+
+    // What belongs to the active stage.
+    private final List<Clears.Clear> stagedClears = new ArrayList<>();
+    private final Map<State, byte[]> stagedState = new EnumMap<>(State.class);
+    private boolean changed;
+
+    /** A scan before this time or earlier has no need of the active stage. */
+    private long oldestStaged = Long.MAX_VALUE;
+
+    private long oldestDraining = Long.MAX_VALUE;
+
+    RowWriter(Database database, Staging staging, ValueLog values, History history, Clears clears, SizeSample sample)
+            throws RocksDBException {
+        this.database = database;
+        this.staging = staging;
+        this.values = values;
+        this.history = history;
+        this.clears = clears;
+        this.sample = sample;
+        ByteBuffer progress = State.PROGRESS.read(database);
+        sequence = progress.hasRemaining() ? progress.getLong() : 0;
+        stamp = progress.hasRemaining() ? progress.getLong() : 0;
+        stampAtStart = stamp;
+        drainedStamp.set(stamp);
+        flushedStamp.set(stamp);
+    }
+
+    synchronized long sequence() {
+        return sequence;
+    }
+
+    synchronized long stamp() {
+        return stamp;
+    }
+
+    /** The changes through this stamp are in RocksDB. */
+    long drainedStamp() {
+        return drainedStamp.get();
+    }
+
+    /** The changes through this stamp are durable. */
+    long flushedStamp() {
+        return flushedStamp.get();
+    }
+
+    synchronized void write(long sequence, List<RowChange> changes) throws RocksDBException {
+        staging.checkNoDrainFailed();
+        changed |= sequence > this.sequence;
+        this.sequence = Math.max(this.sequence, sequence);
+        for (RowChange change : changes) {
+            switch (change) {
+                case Version version -> write(version);
+                case RollbackMarker marker -> stage(new Note(marker.key(), marker.start(), true));
+                case Clear clear -> clear(clear.range());
+                case SaveCheckpoint save -> saveCheckpoint(save.checkpoint().toByteArray());
+            }
+        }
+    }
+
+    private void write(Version version) throws RocksDBException {
+        FlatKey key = new FlatKey(version.key());
+        sample.record(key, version.value() == null ? 0 : Stored.bytesOf(version));
+        if (version.commit() <= stampAtStart) {
+            // A change that is made again must not hide the later ones that survived with it.
+            Stored newest = history.newest(version.key());
+            if (newest != null && newest.commit() >= version.commit()) {
+                return;
+            }
+        }
+        stage(key, version);
+        oldestStaged = Math.min(oldestStaged, version.commit());
+        if (version.value() == null) {
+            append(new Note(version.key(), version.commit(), false));
+        }
+    }
+
+    private void clear(Range range) {
+        Clears.Clear clear = new Clears.Clear(range, nextStamp(0));
+        clears.add(clear);
+        stagedClears.add(clear);
+        sample.clear(range);
+        oldestStaged = Long.MIN_VALUE;
+    }
+
+    /** The sample is as of the checkpoint, so the changes that are made again after a restart bring it up to date. */
+    private void saveCheckpoint(byte[] checkpoint) {
+        changed = true;
+        stagedState.put(State.CHECKPOINT, checkpoint);
+        byte[] saved = sample.save();
+        if (saved != null) {
+            stagedState.put(State.SAMPLE, saved);
+        }
+    }
+
+    /** Removes a note whose time is below the safe point, and the deletion that it stands for. */
+    synchronized void expire(Note note) throws RocksDBException {
+        Stored newest = note.isMarker() ? null : history.newest(note.key());
+        makeRoom();
+        if (newest != null && newest.isDeletion() && newest.commit() == note.time()) {
+            // RocksDB keeps its own tombstone for as long as any version lies under it.
+            staging.active()
+                    .add(new FlatKey(note.key()), nextStamp(0), value.clear().flip());
+        }
+        staging.active().add(new FlatKey(note), nextStamp(0), value.clear().flip());
+    }
+
+    /** To be read before the lookup whose result goes to {@link #move}. */
+    synchronized long rotations() {
+        return rotations;
+    }
+
+    /** Writes a large version again under a new stamp, which moves its value, if it is still the key's newest. */
+    synchronized void move(Version version, long itsStamp, long rotationsAtLookup) throws RocksDBException {
+        FlatKey key = new FlatKey(version.key());
+        boolean surelyNewest = rotations == rotationsAtLookup
+                && staging.active().find(key, View.NEWEST) == null
+                && clears.stampAt(Keys.position(version.key())) < itsStamp;
+        Stored newest = surelyNewest ? null : history.newest(version.key());
+        if (surelyNewest || (newest != null && newest.stamp() == itsStamp)) {
+            stage(key, version);
+        }
+    }
+
+    /** Every value in the file has been moved or written over by now. */
+    synchronized void retire(ValueFile file) {
+        file.retiredAt = nextStamp(0);
+    }
+
+    private void stage(FlatKey key, Version version) {
+        makeRoom();
+        long next = nextStamp(version.commit());
+        Stored.encode(version, key.hash, next, values, value.clear());
+        staging.active().add(key, next, value.flip());
+    }
+
+    private void stage(Note note) {
+        makeRoom();
+        append(note);
+    }
+
+    private void append(Note note) {
+        long next = nextStamp(0);
+        staging.active()
+                .add(new FlatKey(note), next, value.clear().putLong(next).flip());
+    }
+
+    private long nextStamp(long atLeast) {
+        changed = true;
+        stamp = Math.max(stamp + 1, atLeast);
+        return stamp;
+    }
+
+    private void makeRoom() {
+        if (staging.active().isFull()) {
+            rotate();
+        }
+    }
+
+    private void rotate() {
+        if (!changed) {
+            return;
+        }
+        long through = stamp;
+        stagedState.put(
+                State.PROGRESS,
+                ByteBuffer.allocate(2 * Long.BYTES)
+                        .putLong(sequence)
+                        .putLong(through)
+                        .array());
+        stagedState.put(State.CLEARS, clears.save());
+        stagedState.put(State.VALUES, values.save());
+        staging.rotate(List.copyOf(stagedClears), new EnumMap<>(stagedState), () -> drainedStamp.set(through));
+        rotations++;
+        stagedClears.clear();
+        stagedState.clear();
+        changed = false;
+        oldestDraining = oldestStaged;
+        oldestStaged = Long.MAX_VALUE;
+    }
+
+    /** Returns the stamp that it drained through. */
+    long drain() {
+        // Waiting here first spares the node's writes that wait.
+        staging.awaitDrain();
+        long through;
+        synchronized (this) {
+            rotate();
+            through = stamp;
+        }
+        staging.awaitDrain();
+        return through;
+    }
+
+    /** The later pages of a scan find nothing to drain, since what is written meanwhile commits after its time. */
+    void drainCommitsBefore(long time) {
+        boolean needsActive;
+        boolean needsDraining;
+        synchronized (this) {
+            needsActive = oldestStaged < time;
+            needsDraining = oldestDraining < time;
+        }
+        if (needsActive) {
+            drain();
+        } else if (needsDraining) {
+            staging.awaitDrain();
+        }
+    }
+
+    void flush() throws RocksDBException {
+        long through = drain();
+        database.flush();
+        flushedStamp.accumulateAndGet(through, Math::max);
+    }
+
+    synchronized Pinned pin() {
+        rotate();
+        return new Pinned(stamp, staging.afterDrain(database.rocks::getSnapshot));
+    }
+}

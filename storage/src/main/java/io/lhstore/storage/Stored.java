@@ -1,0 +1,104 @@
+package io.lhstore.storage;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.lhstore.core.io.RowChange.Version;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A version as RocksDB holds it: under its key and a <em>stamp</em>, which is RocksDB's user-defined timestamp.
+ *
+ * <p>RocksDB needs a key's timestamps to rise in the order of writing, and commit timestamps do not when a cleared
+ * range is filled again. So a stamp comes from the node's own counter, which rises with every change and is never
+ * below the commit timestamp. A version whose stamp is below the safe point was therefore committed below it, and
+ * compactions may drop the versions under it.
+ */
+final class Stored {
+    /** From this many bytes of key and value on, the value is in the {@link ValueLog}. */
+    static final int LARGE_BYTES = 1024;
+
+    static final int HEADER_BYTES = 3 * Long.BYTES + 1;
+    static final int MAX_BYTES = HEADER_BYTES + LARGE_BYTES;
+
+    private static final int KIND_AT = HEADER_BYTES - 1;
+    private static final byte DELETION = 0;
+    private static final byte INLINE = 1;
+    private static final byte LARGE = 2;
+
+    final ByteString key;
+    private final ByteBuffer bytes;
+
+    Stored(ByteString key, byte[] bytes) {
+        this.key = key;
+        this.bytes = ByteBuffer.wrap(bytes);
+    }
+
+    long stamp() {
+        return bytes.getLong(0);
+    }
+
+    long commit() {
+        return bytes.getLong(8);
+    }
+
+    long start() {
+        return bytes.getLong(16);
+    }
+
+    boolean isDeletion() {
+        return bytes.get(KIND_AT) == DELETION;
+    }
+
+    boolean isLarge() {
+        return bytes.get(KIND_AT) == LARGE;
+    }
+
+    /** Of a large value. */
+    long address() {
+        return bytes.getLong(HEADER_BYTES);
+    }
+
+    /** Null if the value is large and its file has been freed since this was looked up. */
+    @Nullable
+    Version load(ValueLog values) {
+        if (isDeletion()) {
+            return new Version(key, start(), commit(), null);
+        }
+        ByteString value = isLarge()
+                ? values.read(address(), key, bytes.getInt(HEADER_BYTES + Long.BYTES))
+                : UnsafeByteOperations.unsafeWrap(bytes.array(), HEADER_BYTES, bytes.limit() - HEADER_BYTES);
+        return value == null ? null : new Version(key, start(), commit(), value);
+    }
+
+    static int bytesOf(Version version) {
+        return version.key().size()
+                + (version.value() == null ? 0 : version.value().size());
+    }
+
+    /** Appends a large value to the value log. */
+    static void encode(Version version, long keyHash, long stamp, ValueLog values, ByteBuffer out) {
+        ByteString value = version.value();
+        out.putLong(stamp).putLong(version.commit()).putLong(version.start());
+        if (value == null) {
+            out.put(DELETION);
+        } else if (bytesOf(version) >= LARGE_BYTES) {
+            out.put(LARGE).putLong(values.append(version.key(), keyHash, value)).putInt(value.size());
+        } else {
+            value.copyTo(out.put(INLINE));
+        }
+    }
+
+    static byte[] stamped(byte[] key, long stamp) {
+        return ByteBuffer.wrap(Arrays.copyOf(key, key.length + Long.BYTES))
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putLong(key.length, stamp)
+                .array();
+    }
+
+    static byte[] stampBytes(long stamp) {
+        return stamped(new byte[0], stamp);
+    }
+}

@@ -1,0 +1,97 @@
+package io.lhstore.storage;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import java.util.Properties;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.DBOptions;
+import org.rocksdb.HyperClockCache;
+import org.rocksdb.RocksObject;
+
+/** RocksDB's options for a memory budget. The measurements behind them are in journal/storage-layout.md. */
+final class Tuning implements AutoCloseable {
+    private static final int MAX_STAGE_BYTES = 48 << 20;
+
+    /** Two stages with their tables, the batch of a drain, two memtables, and the buffers of flushes and compactions. */
+    private static final int STAGES_OF_MEMORY = 7;
+
+    final DBOptions database;
+    final ColumnFamilyOptions versions;
+    final ColumnFamilyOptions small;
+    final Cache cache;
+    final int stageBytes;
+    final int valueHints;
+    private final BloomFilter bloom = new BloomFilter(10);
+
+    Tuning(long memoryBytes) {
+        stageBytes = (int) Math.min(memoryBytes / 10, MAX_STAGE_BYTES);
+        valueHints = (int) Math.min(memoryBytes / 32 / Long.BYTES, 1 << 22);
+        long cacheBytes = memoryBytes - (long) STAGES_OF_MEMORY * stageBytes - (long) valueHints * Long.BYTES;
+        cache = new HyperClockCache(cacheBytes, 0, -1, false);
+        database = Objects.requireNonNull(DBOptions.getDBOptionsFromProps(
+                parse("""
+                atomic_flush=true
+                avoid_flush_during_shutdown=true
+                allow_concurrent_memtable_write=false
+                allow_fallocate=false
+                bytes_per_sync=2097152
+                max_background_flushes=1
+                max_background_compactions=3
+                max_file_opening_threads=2
+                info_log_level=WARN_LEVEL
+                keep_log_file_num=2
+                max_log_file_size=1048576
+                stats_dump_period_sec=0
+                stats_persist_period_sec=0
+                """)));
+        versions = family(stageBytes / 2, """
+                comparator=leveldb.BytewiseComparator.u64ts
+                compaction_style=kCompactionStyleUniversal
+                """);
+        small = family(stageBytes / 4, "");
+    }
+
+    private ColumnFamilyOptions family(long memtable, String own) {
+        return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(
+                        parse("""
+                        write_buffer_size=%d
+                        max_write_buffer_number=2
+                        max_bytes_for_level_base=%d
+                        compression=kNoCompression
+                        memtable_whole_key_filtering=true
+                        memtable_prefix_bloom_size_ratio=0.02
+                        memtable_max_range_deletions=200
+                        level0_slowdown_writes_trigger=30
+                        level0_stop_writes_trigger=60
+                        """.formatted(memtable, 8 * memtable) + own)))
+                .setTableFormatConfig(new BlockBasedTableConfig()
+                        .setBlockCache(cache)
+                        
+                        
+                        .setCacheIndexAndFilterBlocks(true)
+                        .setPinL0FilterAndIndexBlocksInCache(true)
+                        .setFilterPolicy(bloom));
+    }
+
+    private static Properties parse(String lines) {
+        Properties properties = new Properties();
+        try {
+            properties.load(new StringReader(lines));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return properties;
+    }
+
+    @Override
+    public void close() {
+        for (RocksObject object : new RocksObject[] {database, versions, small, bloom, cache}) {
+            object.close();
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package io.lhstore.storage;
+
+import io.lhstore.core.io.RowChange.Version;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.List;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Keeps the value log at about twice its live size, plus the history that the safe point keeps. It goes through the
+ * oldest file, moves the values that are still their key's newest, and retires the file. The others are needed only
+ * until the safe point passes the versions that replaced them, and the file is freed then.
+ */
+final class ValueCleaner {
+    private static final int BYTES_PER_CALL = 128 << 20;
+    private static final int READ_BYTES = 256 << 10;
+    private static final long SLACK_BYTES = 1 << 20;
+
+    private final ValueLog values;
+    private final History history;
+    private final RowWriter writer;
+    private final SizeSample sample;
+    private final Disk disk;
+    private final ByteBuffer window = ByteBuffer.allocate(READ_BYTES);
+
+    /** How far the oldest file that is not retired has been gone through. */
+    private int offset;
+
+    private volatile long bytesMoved;
+
+    ValueCleaner(ValueLog values, History history, RowWriter writer, SizeSample sample, Disk disk) {
+        this.values = values;
+        this.history = history;
+        this.writer = writer;
+        this.sample = sample;
+        this.disk = disk;
+    }
+
+    long bytesMoved() {
+        return bytesMoved;
+    }
+
+    void clean(long floor) throws RocksDBException {
+        try {
+            boolean roomy = disk.freeBytes() > values.bytes();
+            values.free(floor, roomy ? values.bytes() / 4 : 0);
+            List<ValueFile> files = values.files().stream()
+                    .filter(file -> file.retiredAt == 0)
+                    .sorted(Comparator.comparingInt(file -> file.id))
+                    .toList();
+            long live = sample.largeBytesAtMost();
+            // With little room, it is worth moving more values to free less.
+            long allowed = (roomy ? 2 * live : live + live / 5) + SLACK_BYTES;
+            long excess = files.stream().mapToLong(file -> file.length).sum() - offset - allowed;
+            long budget = Math.min(excess, BYTES_PER_CALL);
+            for (int i = 0; i < files.size() && budget > 0; i++) {
+                budget = clean(files.get(i), budget);
+            }
+        } catch (IOException e) {
+            throw values.failure(e);
+        }
+    }
+
+    /** Returns what is left of the budget. */
+    private long clean(ValueFile file, long budget) throws IOException, RocksDBException {
+        values.seal(file);
+        long end = offset + budget;
+        boolean mayMove = disk.freeBytes() > 2 * Math.min(budget, file.length);
+        while (offset < file.length) {
+            if (offset >= end || !cleanSome(file, mayMove)) {
+                return 0;
+            }
+        }
+        writer.retire(file);
+        offset = 0;
+        return end - file.length;
+    }
+
+    /** Goes through at least one record. Returns false if it stopped at one that it may not move. */
+    private boolean cleanSome(ValueFile file, boolean mayMove) throws IOException, RocksDBException {
+        ByteBuffer bytes = file.read(offset, window.clear().limit(Math.min(READ_BYTES, file.length - offset)));
+        if (bytes.limit() < ValueFile.HEADER_BYTES || ValueFile.lengthAt(bytes, 0) > file.length - offset) {
+            throw values.damaged(file, offset);
+        }
+        if (ValueFile.lengthAt(bytes, 0) > bytes.limit()) {
+            bytes = file.read(offset, ByteBuffer.allocate((int) ValueFile.lengthAt(bytes, 0)));
+        }
+        int at = 0;
+        do {
+            int length = (int) Math.min(ValueFile.lengthAt(bytes, at), bytes.limit() - at);
+            ValueFile.Entry entry = ValueFile.decode(file.address(offset), bytes.slice(at, length));
+            if (entry == null) {
+                throw values.damaged(file, offset);
+            }
+            if (!clean(file.address(offset), entry, mayMove)) {
+                return false;
+            }
+            at += length;
+            offset += length;
+        } while (at + ValueFile.HEADER_BYTES <= bytes.limit() && at + ValueFile.lengthAt(bytes, at) <= bytes.limit());
+        return true;
+    }
+
+    private boolean clean(long address, ValueFile.Entry entry, boolean mayMove) throws RocksDBException {
+        if (values.isOverwritten(address, new FlatKey(entry.key()))) {
+            return true;
+        }
+        long rotations = writer.rotations();
+        Stored newest = history.newest(entry.key());
+        if (newest == null || !newest.isLarge() || newest.address() != address) {
+            return true;
+        }
+        if (mayMove) {
+            writer.move(
+                    new Version(entry.key(), newest.start(), newest.commit(), entry.value()),
+                    newest.stamp(),
+                    rotations);
+            bytesMoved += entry.value().size();
+        }
+        return mayMove;
+    }
+}

@@ -1,0 +1,322 @@
+package io.lhstore.storage;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.DamagedException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Large values, in the order of their writing, so that no compaction copies them. The list of files and their lengths
+ * is saved with the rows, and anything beyond it is ignored after a crash. Freed files are written over again, which
+ * costs the kernel a fraction of what new pages do.
+ */
+final class ValueLog implements AutoCloseable {
+    private static final long MIN_FILE_BYTES = 1 << 20;
+    private static final long MAX_FILE_BYTES = 256 << 20;
+    private static final int BUFFER_BYTES = 256 << 10;
+
+    /** Syncing in steps keeps the disk's queue short for the shared log, whose syncs the commits wait for. */
+    private static final int SYNC_BYTES = 4 << 20;
+
+    private final Path folder;
+    private final Disk disk;
+    private final Map<Integer, ValueFile> files = new ConcurrentHashMap<>();
+    private final Deque<Path> spares = new ConcurrentLinkedDeque<>();
+    private final Set<ValueFile> unsynced = ConcurrentHashMap.newKeySet();
+    private final ExecutorService syncer = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("rows-sync").daemon().factory());
+
+    /** By a key's hash, the address of the last value appended under any such key. */
+    private final AtomicLongArray latest;
+
+    /** The records that follow the head's length. */
+    private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
+
+    private volatile @Nullable ValueFile head;
+    private long headLimit;
+    private int lastId;
+    private volatile long bytesWritten;
+
+    private final Object syncing = new Object();
+    private int lastNamedId;
+    private @Nullable IOException syncFailure;
+
+    ValueLog(Path folder, ByteBuffer saved, int hints, Disk disk) throws IOException {
+        this.folder = folder;
+        this.disk = disk;
+        this.latest = new AtomicLongArray(hints);
+        try {
+            lastId = saved.hasRemaining() ? saved.getInt() : 0;
+            while (saved.hasRemaining()) {
+                open(saved.getInt(), saved.getInt(), saved.getLong());
+            }
+            Set<Path> listed = files.keySet().stream().map(this::path).collect(Collectors.toSet());
+            for (Path file : Disk.list(folder)) {
+                if (!listed.contains(file)) {
+                    Files.delete(file);
+                }
+            }
+            Disk.sync(folder);
+        } catch (IOException | RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    private void open(int id, int length, long retiredAt) throws IOException {
+        if (Files.exists(path(id)) && Files.size(path(id)) >= length) {
+            ValueFile file = new ValueFile(id, FileChannel.open(path(id), READ));
+            file.length = length;
+            file.retiredAt = retiredAt;
+            files.put(id, file);
+        } else if (retiredAt == 0) {
+            throw new DamagedException(path(id) + " is missing or cut short", null);
+        }
+    }
+
+    /** Returns the value's address. */
+    synchronized long append(ByteString key, long keyHash, ByteString value) {
+        int bytes = ValueFile.HEADER_BYTES + key.size() + value.size();
+        ValueFile file = head;
+        if (file == null || file.length + buffer.position() >= headLimit) {
+            writeBuffer();
+            file = startFile();
+        } else if (bytes > buffer.remaining()) {
+            writeBuffer();
+        }
+        long address = file.address(file.length + buffer.position());
+        if (bytes <= buffer.remaining()) {
+            ValueFile.encode(address, key, value, buffer);
+        } else {
+            ByteBuffer own = ByteBuffer.allocate(bytes);
+            ValueFile.encode(address, key, value, own);
+            write(file, own.flip());
+        }
+        latest.setOpaque(hintOf(keyHash), address);
+        return address;
+    }
+
+    /** Null if the file has been freed. */
+    @Nullable
+    ByteString read(long address, ByteString key, int valueBytes) {
+        ByteBuffer record = readBytes(address, ValueFile.HEADER_BYTES + key.size() + valueBytes);
+        ValueFile.Entry entry = record == null ? null : ValueFile.decode(address, record);
+        if (entry != null && entry.key().equals(key)) {
+            return entry.value();
+        }
+        ValueFile file = fileOf(address);
+        if (file != null) {
+            throw damaged(file, (int) address);
+        }
+        return null;
+    }
+
+    /** True only if a later value was appended under the same key. It may miss one. */
+    boolean isOverwritten(long address, FlatKey key) {
+        long later = latest.getOpaque(hintOf(key.hash));
+        ByteBuffer start = later > address ? readBytes(later, ValueFile.HEADER_BYTES + key.bytes.length) : null;
+        return start != null && ValueFile.hasKey(start, key.bytes);
+    }
+
+    private @Nullable ByteBuffer readBytes(long address, int length) {
+        ValueFile file = fileOf(address);
+        int offset = (int) address;
+        if (file == null) {
+            return null;
+        }
+        ByteBuffer bytes = ByteBuffer.allocate(length);
+        if (offset >= file.length) {
+            synchronized (this) {
+                int at = offset - file.length;
+                if (at >= 0) {
+                    return bytes.put(buffer.slice(at, Math.min(length, buffer.position() - at)))
+                            .flip();
+                }
+            }
+        }
+        try {
+            return file.read(offset, bytes);
+        } catch (IOException e) {
+            if (fileOf(address) == null) {
+                return null;
+            }
+            throw failure(e);
+        }
+    }
+
+    /** The list of files. A later {@link #sync} makes all that it names durable. */
+    synchronized byte[] save() {
+        writeBuffer();
+        List<ValueFile> all = files();
+        ByteBuffer out = ByteBuffer.allocate(Integer.BYTES + all.size() * (2 * Integer.BYTES + Long.BYTES));
+        out.putInt(lastId);
+        all.forEach(file -> out.putInt(file.id).putInt(file.length).putLong(file.retiredAt));
+        return out.array();
+    }
+
+    /** After one failure this never succeeds again: the kernel may have dropped the data. */
+    void sync() {
+        synchronized (syncing) {
+            trySync();
+            if (syncFailure != null) {
+                throw failure(syncFailure);
+            }
+        }
+    }
+
+    private void trySync() {
+        synchronized (syncing) {
+            try {
+                for (ValueFile file : List.copyOf(unsynced)) {
+                    unsynced.remove(file);
+                    disk.syncData(file.channel);
+                    if (file.id > lastNamedId) {
+                        Disk.sync(folder);
+                        lastNamedId = file.id;
+                    }
+                }
+            } catch (IOException e) {
+                syncFailure = e;
+            }
+        }
+    }
+
+    List<ValueFile> files() {
+        return new ArrayList<>(files.values());
+    }
+
+    /** Makes sure that the file takes no more values. */
+    void seal(ValueFile file) {
+        if (file == head) {
+            synchronized (this) {
+                if (file == head) {
+                    writeBuffer();
+                    head = null;
+                }
+            }
+        }
+    }
+
+    /** Frees the files that were retired below the stamp, and keeps about so many bytes of them for use again. */
+    void free(long stamp, long spareBytes) throws IOException {
+        for (ValueFile file : files()) {
+            if (file.retiredAt != 0 && file.retiredAt < stamp) {
+                files.remove(file.id);
+                file.channel.close();
+                spares.add(path(file.id));
+            }
+        }
+        for (long keep = spareBytes / fileBytes(); spares.size() > keep; ) {
+            Path spare = spares.pollFirst();
+            if (spare != null) {
+                Files.delete(spare);
+            }
+        }
+    }
+
+    long bytes() {
+        return files.values().stream().mapToLong(file -> file.length).sum();
+    }
+
+    long bytesWritten() {
+        return bytesWritten;
+    }
+
+    /** Files grow with the data, so that a small node frees space in small steps and a large one has few files. */
+    long fileBytes() {
+        return Math.clamp(Long.highestOneBit(bytes() / 32), MIN_FILE_BYTES, MAX_FILE_BYTES);
+    }
+
+    private ValueFile startFile() {
+        int id = ++lastId;
+        Path spare = spares.pollLast();
+        ValueFile file = new ValueFile(id, whenThereIsRoom(0, () -> {
+            if (spare != null && Files.exists(spare)) {
+                Files.move(spare, path(id));
+            }
+            return FileChannel.open(path(id), CREATE, READ, WRITE);
+        }));
+        headLimit = fileBytes();
+        files.put(id, file);
+        head = file;
+        return file;
+    }
+
+    private void writeBuffer() {
+        ValueFile file = head;
+        if (file != null && buffer.position() > 0) {
+            write(file, buffer.slice(0, buffer.position()));
+            buffer.clear();
+        }
+    }
+
+    private void write(ValueFile file, ByteBuffer bytes) {
+        file.length += whenThereIsRoom(bytes.limit(), () -> Disk.write(file.channel, file.length, bytes.rewind()));
+        unsynced.add(file);
+        long before = bytesWritten;
+        bytesWritten = before + bytes.limit();
+        if (before / SYNC_BYTES != bytesWritten / SYNC_BYTES) {
+            syncer.execute(this::trySync);
+        }
+    }
+
+    private <T> T whenThereIsRoom(long bytes, Disk.Write<T> write) {
+        try {
+            return disk.whenThereIsRoom(bytes, write);
+        } catch (IOException e) {
+            throw failure(e);
+        }
+    }
+
+    private @Nullable ValueFile fileOf(long address) {
+        return files.get((int) (address >>> 32));
+    }
+
+    private int hintOf(long keyHash) {
+        return (int) Math.unsignedMultiplyHigh(keyHash, latest.length());
+    }
+
+    private Path path(int id) {
+        return folder.resolve(id + ".values");
+    }
+
+    DamagedException damaged(ValueFile file, int offset) {
+        return new DamagedException(path(file.id) + " is damaged at byte " + offset, null);
+    }
+
+    UncheckedIOException failure(IOException e) {
+        return new UncheckedIOException("Cannot use the values in " + folder + ": " + e.getMessage(), e);
+    }
+
+    @Override
+    public void close() {
+        syncer.close();
+        try {
+            for (ValueFile file : files()) {
+                file.channel.close();
+            }
+        } catch (IOException e) {
+            throw failure(e);
+        }
+    }
+}

@@ -1,0 +1,270 @@
+package io.lhstore.storage;
+
+import static io.lhstore.core.io.RowsContract.drain;
+import static io.lhstore.core.io.RowsContract.key;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.RowChange.Clear;
+import io.lhstore.core.io.RowChange.RollbackMarker;
+import io.lhstore.core.io.RowChange.SaveCheckpoint;
+import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.io.Rows;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Range;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Seeded runs of everything that a node does to its rows, against a map. {@code -Dseeds=N} runs more. */
+class RowsModelTest {
+    /** Keeps all history. */
+    private static final class Model {
+        final TreeMap<ByteString, TreeMap<Long, Version>> versions = new TreeMap<>(Keys.ORDER);
+        final Set<RollbackMarker> markers = new HashSet<>();
+
+        void apply(RowChange change) {
+            switch (change) {
+                case Version version ->
+                    versions.computeIfAbsent(version.key(), _ -> new TreeMap<>())
+                            .put(version.commit(), version);
+                case RollbackMarker marker -> markers.add(marker);
+                case Clear(Range range) -> {
+                    versions.keySet().removeIf(key -> range.contains(Keys.position(key)));
+                    markers.removeIf(marker -> range.contains(Keys.position(marker.key())));
+                }
+                case SaveCheckpoint _ -> {}
+            }
+        }
+
+        Version live(ByteString key, long before) {
+            var entry = versions.getOrDefault(key, new TreeMap<>()).lowerEntry(before);
+            return entry == null ? null : unlessDeletion(entry.getValue());
+        }
+
+        List<RowChange> contents(Range range) {
+            List<RowChange> all = new ArrayList<>();
+            versions.forEach(
+                    (key, history) -> all.addAll(range.contains(Keys.position(key)) ? history.values() : List.of()));
+            markers.stream()
+                    .filter(marker -> range.contains(Keys.position(marker.key())))
+                    .forEach(all::add);
+            return all;
+        }
+    }
+
+    private record OpenExport(Rows.Export export, List<RowChange> contents, long safePoint) {}
+
+    private final TestFolder folder = new TestFolder();
+    private final Model model = new Model();
+    private final List<List<RowChange>> log = new ArrayList<>();
+    private final List<OpenExport> exports = new ArrayList<>();
+
+    @TempDir
+    Path path;
+
+    private Random random;
+    private ByteString noise;
+    private Rows rows;
+    private int rowCount;
+    private long now = 1000;
+    private long safePoint = 1;
+    private int flushedWrites;
+
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("seeds", 4));
+    }
+
+    @AfterEach
+    void close() {
+        folder.close();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void agreesWithAMap(long seed) {
+        random = new Random(seed);
+        byte[] bytes = new byte[400_000];
+        random.nextBytes(bytes);
+        noise = ByteString.copyFrom(bytes);
+        rowCount = 10 << (seed % 4 * 2);
+        rows = folder.reopen(path).rows();
+        for (int step = 0; step < 3000; step++) {
+            switch (random.nextInt(150)) {
+                case 0 -> restart();
+                case 1 -> refill();
+                case 2, 3 -> {
+                    write(List.of(new SaveCheckpoint(ByteString.copyFromUtf8(Integer.toString(log.size() + 1)))));
+                    if (random.nextBoolean()) {
+                        rows.flush();
+                        flushedWrites = log.size();
+                    }
+                }
+                case 4 -> {
+                    Range range = range();
+                    exports.add(new OpenExport(rows.export(range), model.contents(range), safePoint));
+                }
+                case 5, 6 -> checkAnExport();
+                case 7 -> checkScan(ByteString.EMPTY, range());
+                case 8, 9, 10, 11, 12, 13 -> {
+                    safePoint = Math.max(safePoint, now - random.nextInt(1 << random.nextInt(17)));
+                    rows.collect(safePoint);
+                }
+                default -> writeSome();
+            }
+            checkKey(anyKey());
+            checkScan(key("row" + random.nextInt(rowCount), ""), Range.ALL);
+        }
+    }
+
+    private ByteString anyKey() {
+        return key("row" + random.nextInt(1 + random.nextInt(rowCount)), "\0".repeat(random.nextInt(3)));
+    }
+
+    private Range range() {
+        int level = random.nextInt(4);
+        return Range.of(random.nextInt(1 << level), level);
+    }
+
+    private long anyTime() {
+        return Math.max(safePoint, now + 1 - random.nextInt(1 << random.nextInt(17)));
+    }
+
+    private void writeSome() {
+        List<RowChange> changes = new ArrayList<>();
+        Map<ByteString, Long> committed = new HashMap<>();
+        for (int i = random.nextInt(20); i > 0; i--) {
+            ByteString key = anyKey();
+            var history = model.versions.get(key);
+            long last = committed.getOrDefault(key, history == null ? 0 : history.lastKey());
+            now += 4;
+            // Commits arrive out of order across keys. Only a marker's start is odd, so that no two starts meet.
+            long start = Math.max(last + 2, now - 2 - 2 * random.nextInt(30));
+            int size = random.nextInt(random.nextInt(300) == 0 ? noise.size() : random.nextBoolean() ? 50 : 8000);
+            int from = random.nextInt(noise.size() - size);
+            ByteString value = random.nextInt(8) == 0 ? null : noise.substring(from, from + size);
+            if (random.nextInt(10) == 0) {
+                changes.add(new RollbackMarker(key, start - 1));
+            } else {
+                changes.add(new Version(key, start, start + 2, value));
+                committed.put(key, start + 2);
+            }
+        }
+        write(changes);
+    }
+
+    /** Clears a range, and installs what it held a while ago. */
+    private void refill() {
+        Range range = range();
+        long asOf = now - random.nextInt(5000);
+        List<RowChange> changes = new ArrayList<>(model.contents(range));
+        changes.removeIf(change ->
+                change instanceof Version version && (version.commit() > asOf || version.commit() < asOf - 20_000));
+        changes.addFirst(new Clear(range));
+        int cut = 1 + random.nextInt(changes.size());
+        write(changes.subList(0, cut));
+        checkKey(anyKey());
+        checkScan(key("row0", ""), Range.ALL);
+        write(changes.subList(cut, changes.size()));
+    }
+
+    private void write(List<RowChange> changes) {
+        log.add(changes);
+        rows.write(log.size(), changes);
+        changes.forEach(model::apply);
+    }
+
+    private void restart() {
+        exports.clear();
+        rows = folder.reopen(path).rows();
+        int checkpoint = rows.checkpoint().isEmpty()
+                ? 0
+                : Integer.parseInt(rows.checkpoint().toStringUtf8());
+        assertThat(checkpoint).isBetween(flushedWrites, (int) rows.sequence());
+        for (int i = checkpoint; i < log.size(); i++) {
+            rows.write(i + 1, log.get(i));
+        }
+        long live = model.versions.keySet().stream()
+                .map(key -> model.live(key, Long.MAX_VALUE))
+                .filter(Objects::nonNull)
+                .mapToLong(Stored::bytesOf)
+                .sum();
+        assertThat(rows.sizes(List.of(Range.ALL))[0]).isBetween(live * 99 / 100, live * 101 / 100);
+    }
+
+    private static Version unlessDeletion(Version version) {
+        return version == null || version.value() == null ? null : version;
+    }
+
+    private void checkKey(ByteString key) {
+        long time = anyTime();
+        assertThat(unlessDeletion(rows.read(key, time))).isEqualTo(model.live(key, time));
+        var next = model.versions.getOrDefault(key, new TreeMap<>()).higherEntry(time);
+        if (next != null && next.getValue().start() >= safePoint) {
+            assertThat(rows.outcome(key, next.getValue().start())).isEqualTo(next.getKey());
+            assertThat(rows.read(key, next.getKey() + 1)).isEqualTo(next.getValue());
+        }
+        long start = time | 1;
+        boolean marked = model.markers.contains(new RollbackMarker(key, start));
+        assertThat(rows.outcome(key, start)).isEqualTo(marked ? Rows.ROLLED_BACK : Rows.NO_OUTCOME);
+        boolean overwritten = next != null && model.versions.get(key).lastKey() > start;
+        assertThat(rows.conflicts(key, start)).isEqualTo(marked || overwritten);
+    }
+
+    private void checkScan(ByteString prefix, Range range) {
+        long time = anyTime();
+        List<Version> found = new ArrayList<>();
+        for (ByteString from = Keys.startOf(range.first()); from != null; ) {
+            Rows.Page page = rows.scan(from, prefix, range.last(), time, 1 + random.nextInt(5), 10_000);
+            found.addAll(page.versions());
+            from = page.resume();
+        }
+        assertThat(found)
+                .isEqualTo(model.versions.tailMap(prefix).keySet().stream()
+                        .takeWhile(key -> key.startsWith(prefix))
+                        .filter(key -> range.contains(Keys.position(key)))
+                        .map(key -> model.live(key, time))
+                        .filter(Objects::nonNull)
+                        .toList());
+    }
+
+    private void checkAnExport() {
+        if (exports.isEmpty()) {
+            return;
+        }
+        OpenExport open = exports.removeFirst();
+        Model expected = new Model();
+        open.contents.forEach(expected::apply);
+        Model copy = new Model();
+        for (RowChange change : drain(open.export)) {
+            if (change instanceof Version version && copy.versions.containsKey(version.key())) {
+                assertThat(version.commit())
+                        .isGreaterThan(copy.versions.get(version.key()).lastKey());
+            }
+            copy.apply(change);
+        }
+        assertThat(expected.versions.keySet().containsAll(copy.versions.keySet()))
+                .isTrue();
+        expected.versions.forEach((key, history) -> {
+            assertThat(copy.live(key, open.safePoint)).isEqualTo(expected.live(key, open.safePoint));
+            assertThat(copy.versions.getOrDefault(key, new TreeMap<>()).tailMap(open.safePoint))
+                    .isEqualTo(history.tailMap(open.safePoint));
+        });
+        assertThat(expected.markers.containsAll(copy.markers)).isTrue();
+        expected.markers.removeIf(marker -> marker.start() < open.safePoint);
+        assertThat(copy.markers.containsAll(expected.markers)).isTrue();
+    }
+}
