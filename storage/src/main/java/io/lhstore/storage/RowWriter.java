@@ -9,6 +9,7 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,8 @@ final class RowWriter {
     /** RocksDB as of a stamp, once the changes up to it have been drained. */
     record Pinned(long stamp, CompletableFuture<Snapshot> snapshot) {}
 
+    private static final int LOOK_AHEAD = 32;
+
     private final Database database;
     private final Staging staging;
     private final ValueLog values;
@@ -30,8 +33,14 @@ final class RowWriter {
     private final SizeSample sample;
     private final ByteBuffer value = ByteBuffer.allocate(Stored.MAX_BYTES);
 
-    /** No version that was stored before this run has a later commit. */
-    private final long stampAtStart;
+    /** By a key's hash, a commit that no stored version of it exceeds. It spares nearly every write a lookup. */
+    private final long[] commitBounds;
+
+    /** The keys of the next few changes, where they are versions. */
+    private final FlatKey[] ahead = new FlatKey[LOOK_AHEAD];
+
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads that fill the cache.
+    private long touched;
 
     private final AtomicLong drainedStamp = new AtomicLong();
     private final AtomicLong flushedStamp = new AtomicLong();
@@ -60,7 +69,8 @@ final class RowWriter {
         ByteBuffer progress = State.PROGRESS.read(database);
         sequence = progress.hasRemaining() ? progress.getLong() : 0;
         stamp = progress.hasRemaining() ? progress.getLong() : 0;
-        stampAtStart = stamp;
+        commitBounds = new long[Integer.highestOneBit(database.tuning.stageBytes / 256)];
+        Arrays.fill(commitBounds, stamp);
         drainedStamp.set(stamp);
         flushedStamp.set(stamp);
     }
@@ -87,9 +97,12 @@ final class RowWriter {
         staging.checkNoDrainFailed();
         changed |= sequence > this.sequence;
         this.sequence = Math.max(this.sequence, sequence);
-        for (RowChange change : changes) {
-            switch (change) {
-                case Version version -> write(version);
+        for (int i = 0; i < changes.size(); i++) {
+            if (i % LOOK_AHEAD == 0) {
+                lookAhead(changes.subList(i, Math.min(changes.size(), i + LOOK_AHEAD)));
+            }
+            switch (changes.get(i)) {
+                case Version version -> write(ahead[i % LOOK_AHEAD], version);
                 case RollbackMarker marker -> stage(new Note(marker.key(), marker.start(), true));
                 case Clear clear -> clear(clear.range());
                 case SaveCheckpoint save -> saveCheckpoint(save.checkpoint().toByteArray());
@@ -97,11 +110,32 @@ final class RowWriter {
         }
     }
 
-    private void write(Version version) throws RocksDBException {
-        FlatKey key = new FlatKey(version.key());
+    /** Loads that do not depend on each other wait for memory together, where the writes would wait one by one. */
+    private void lookAhead(List<RowChange> changes) {
+        for (int i = 0; i < changes.size(); i++) {
+            if (changes.get(i) instanceof Version version) {
+                ahead[i] = new FlatKey(version.key());
+            }
+        }
+        long sum = 0;
+        for (int i = 0; i < changes.size(); i++) {
+            if (changes.get(i) instanceof Version) {
+                sum += commitBounds[boundOf(ahead[i])] + staging.active().touch(ahead[i]);
+            }
+        }
+        touched = sum;
+    }
+
+    private int boundOf(FlatKey key) {
+        return (int) key.hash & (commitBounds.length - 1);
+    }
+
+    private void write(FlatKey key, Version version) throws RocksDBException {
         sample.record(key, version.value() == null ? 0 : Stored.bytesOf(version));
-        if (version.commit() <= stampAtStart) {
-            // A change that is made again must not hide the later ones that survived with it.
+        long bound = commitBounds[boundOf(key)];
+        commitBounds[boundOf(key)] = Math.max(bound, version.commit());
+        if (version.commit() <= bound) {
+            // A version that is written again must not hide the later ones that are already there.
             Stored newest = history.newest(version.key());
             if (newest != null && newest.commit() >= version.commit()) {
                 return;

@@ -29,6 +29,8 @@ final class Stage {
     private static final VarHandle LONGS = MethodHandles.arrayElementVarHandle(long[].class);
     private static final VarHandle INTS = MethodHandles.arrayElementVarHandle(int[].class);
     private static final int BYTES_PER_RECORD = 128;
+    private static final int LOOK_AHEAD = 32;
+    private static final int CACHE_LINE = 64;
     private static final long HIGH_HALF = -1L << 32;
 
     // A record is named by its offset, and has these fields, the key, the stamp and the value. Offset 0 means none.
@@ -61,6 +63,12 @@ final class Stage {
     private int count;
     private int end = KEY;
 
+    /** How much of the order is final, during a drain. */
+    private int sorted;
+
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads that fill the cache.
+    private int touched;
+
     Stage(Arena arena, int bytes) {
         memory = arena.allocate(bytes);
         records = memory.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
@@ -72,6 +80,11 @@ final class Stage {
     /** Until it is, there is room for two more records, so a deletion and its note are never drained apart. */
     boolean isFull() {
         return count + 2 > order.length || end + 2 * MAX_RECORD_BYTES > records.capacity();
+    }
+
+    /** Brings the slots that {@link #add} will need into the processor's cache. The result means nothing. */
+    long touch(FlatKey key) {
+        return byKey[(int) key.hash & (byKey.length - 1)] + byPosition[slotOf(key.position())];
     }
 
     void add(FlatKey key, long stamp, ByteBuffer value) {
@@ -141,6 +154,9 @@ final class Stage {
         ByteBuffer key = memory.asByteBuffer();
         ByteBuffer value = memory.asByteBuffer();
         for (int i = 0; i < count; i++) {
+            if (i % LOOK_AHEAD == 0) {
+                sortTiesAndTouch(i);
+            }
             int record = (int) order[i];
             boolean isNote = records.get(record + IS_NOTE) != 0;
             int valueAt = keyEnd(record) + Long.BYTES;
@@ -155,13 +171,25 @@ final class Stage {
             order[i] ^= Long.MIN_VALUE;
         }
         Arrays.sort(order, 0, count);
-        for (int from = 0, to; from < count; from = to) {
-            to = from + 1;
-            while (to < count && ((order[to] ^ order[from]) & HIGH_HALF) == 0) {
-                to++;
+        sorted = 0;
+    }
+
+    /** Loads the next records together, so that their cache misses overlap, and orders those that share a position. */
+    private void sortTiesAndTouch(int from) {
+        int to = Math.min(count, from + LOOK_AHEAD);
+        int sum = 0;
+        for (int i = from; i < to; i++) {
+            int record = (int) order[i];
+            sum += records.get(record) + records.get(record + CACHE_LINE) + records.get(record + 2 * CACHE_LINE);
+        }
+        touched = sum;
+        while (sorted < to) {
+            int first = sorted++;
+            while (sorted < count && ((order[sorted] ^ order[first]) & HIGH_HALF) == 0) {
+                sorted++;
             }
-            if (to - from > 1) {
-                LongArrays.quickSort(order, from, to, (a, b) -> compare((int) a, (int) b));
+            if (sorted - first > 1) {
+                LongArrays.quickSort(order, first, sorted, (a, b) -> compare((int) a, (int) b));
             }
         }
     }

@@ -33,8 +33,7 @@ final class Tuning implements AutoCloseable {
         valueHints = (int) Math.min(memoryBytes / 32 / Long.BYTES, 1 << 22);
         long cacheBytes = memoryBytes - (long) STAGES_OF_MEMORY * stageBytes - (long) valueHints * Long.BYTES;
         cache = new HyperClockCache(cacheBytes, 0, -1, false);
-        database = Objects.requireNonNull(DBOptions.getDBOptionsFromProps(
-                parse("""
+        database = Objects.requireNonNull(DBOptions.getDBOptionsFromProps(parse("""
                 atomic_flush=true
                 avoid_flush_during_shutdown=true
                 allow_concurrent_memtable_write=false
@@ -71,8 +70,6 @@ final class Tuning implements AutoCloseable {
                         """.formatted(memtable, 8 * memtable) + own)))
                 .setTableFormatConfig(new BlockBasedTableConfig()
                         .setBlockCache(cache)
-                        
-                        
                         .setCacheIndexAndFilterBlocks(true)
                         .setPinL0FilterAndIndexBlocksInCache(true)
                         .setFilterPolicy(bloom));

@@ -8,7 +8,7 @@ import java.util.List;
 import org.rocksdb.RocksDBException;
 
 /**
- * Keeps the value log at about twice its live size, plus the history that the safe point keeps. It goes through the
+ * Keeps the value log within three times its live size, plus the history that the safe point keeps. It goes through the
  * oldest file, moves the values that are still their key's newest, and retires the file. The others are needed only
  * until the safe point passes the versions that replaced them, and the file is freed then.
  */
@@ -43,15 +43,16 @@ final class ValueCleaner {
 
     void clean(long floor) throws RocksDBException {
         try {
-            boolean roomy = disk.freeBytes() > values.bytes();
-            values.free(floor, roomy ? values.bytes() / 4 : 0);
+            long free = disk.freeBytes();
+            values.free(floor, free > values.bytes() ? values.bytes() / 4 : 0);
             List<ValueFile> files = values.files().stream()
                     .filter(file -> file.retiredAt == 0)
                     .sorted(Comparator.comparingInt(file -> file.id))
                     .toList();
             long live = sample.largeBytesAtMost();
-            // With little room, it is worth moving more values to free less.
-            long allowed = (roomy ? 2 * live : live + live / 5) + SLACK_BYTES;
+            // Garbage that may stay saves moves: under even overwrites, 20% are moved at 1 times the live size, 6% at
+            // 2.
+            long allowed = live + Math.clamp(free / 4, live / 5, 2 * live) + SLACK_BYTES;
             long excess = files.stream().mapToLong(file -> file.length).sum() - offset - allowed;
             long budget = Math.min(excess, BYTES_PER_CALL);
             for (int i = 0; i < files.size() && budget > 0; i++) {

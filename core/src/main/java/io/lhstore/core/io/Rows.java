@@ -21,7 +21,10 @@ public interface Rows {
     /** Live versions in key order, and the key to go on from, or null if there is no more. */
     record Page(List<Version> versions, @Nullable ByteString resume) {}
 
-    /** The contents of a range as they were when it was opened. One thread uses it at a time. */
+    /**
+     * The contents of a range as they were when it was opened, each key's versions oldest first. It may leave out what
+     * {@link #collect} had been allowed to remove by then. One thread uses it at a time.
+     */
     interface Export extends AutoCloseable {
         /** About this many bytes of versions and markers, as changes that rebuild them. Empty only at the end. */
         List<RowChange> next(int bytes);
@@ -30,7 +33,10 @@ public interface Rows {
         void close();
     }
 
-    /** Visible to reads on return. The log is durable through {@code sequence}, which never falls within one run. */
+    /**
+     * Visible to reads on return. The log is durable through {@code sequence}, which never falls within one run. A key's
+     * versions come in commit order, except that the last few may come again at any time, which changes nothing.
+     */
     void write(long sequence, List<RowChange> changes);
 
     /** Returns once all earlier writes are durable. */
@@ -74,6 +80,6 @@ public interface Rows {
      */
     void collect(long safePoint);
 
-    /** Estimates the bytes of keys and values that each range holds, before compression. Called every second. */
+    /** Estimates the bytes of keys and values in each range, counting newest versions only. Called every second. */
     long[] sizes(List<Range> ranges);
 }

@@ -211,6 +211,18 @@ public abstract class RowsContract {
     }
 
     @Test
+    void aTailOfVersionsThatComesAgainWithoutARestartChangesNothing() {
+        List<Version> versions = List.of(version(KEY, 10, "a"), version(KEY, 20, null), version(KEY, 30, "c"));
+        write(versions);
+        for (Version again : List.of(versions.get(1), versions.get(2), versions.get(0))) {
+            write(again);
+            assertThat(rows.read(KEY, NOW)).isEqualTo(versions.getLast());
+            rows.flush();
+        }
+        assertThat(drain(rows.export(Range.ALL))).isEqualTo(versions);
+    }
+
+    @Test
     void collectingKeepsWhatIsAskedForFromTheSafePointOn() {
         ByteString deleted = key("deleted", "");
         write(version(KEY, 10, "a"), version(KEY, 20, "b"), version(KEY, 41, "c"), new RollbackMarker(KEY, 30));
