@@ -67,10 +67,10 @@ final class LeaderBalancer {
             for (Host taker : holders) {
                 double gain = gain(giver, taker, placement);
                 if (gain > bestGain && (over(giver) || under(taker)) && Host.allStaying(holders)) {
+                    // As a target: routing to the taker before it leads would cost a forward there and one back.
                     best = placement.toBuilder()
-                            .clearReplicas()
-                            .addReplicas(taker.id)
-                            .addAllReplicas(Host.ids(Host.without(holders, taker)));
+                            .addTarget(taker.id)
+                            .addAllTarget(Host.ids(Host.without(holders, taker)));
                     bestGain = gain;
                 }
             }

@@ -226,7 +226,7 @@ final class Plan {
     }
 
     private static void occupy(Move move, int sign) {
-        move.sender().movesOut += sign;
+        move.sender().movesOut += move.newcomers().isEmpty() ? 0 : sign;
         move.newcomers().forEach(host -> host.movesIn += sign);
     }
 }
