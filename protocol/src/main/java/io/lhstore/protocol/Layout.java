@@ -68,7 +68,8 @@ public final class Layout {
 
     /** Whether the group is on that node, or on its way there. */
     public static boolean names(Placement placement, int node) {
-        return placement.getReplicasList().contains(node) || placement.getTargetList().contains(node);
+        return placement.getReplicasList().contains(node)
+                || placement.getTargetList().contains(node);
     }
 
     public long version() {

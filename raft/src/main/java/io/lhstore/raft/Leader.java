@@ -188,11 +188,13 @@ public final class Leader {
             return;
         }
         switch (message.getKind()) {
-            case APPENDED -> appended(follower, message);
+            case APPENDED -> {
+                learnCommit(message);
+                appended(follower, message);
+            }
             case REFUSED -> refused(follower, message);
             case NEED_SNAPSHOT -> {
-                // It takes no snapshot from before what it has applied, and the group may commit nothing without it.
-                raft.commitThrough(Math.min(message.getCommit(), log.last()));
+                learnCommit(message);
                 follower.proven = message.getProven();
                 needsSnapshot(follower);
             }
@@ -202,6 +204,14 @@ public final class Leader {
             }
             default -> throw new IllegalArgumentException("not for a leader: " + message.getKind());
         }
+    }
+
+    /**
+     * A leader that restarted may know less to be committed than a follower does. It may be unable to commit until a
+     * hollow replica takes its snapshot, and that one takes none from before what it, or a split on its node, applied.
+     */
+    private void learnCommit(RaftMessage message) {
+        raft.commitThrough(Math.min(message.getCommit(), log.last()));
     }
 
     private void appended(Progress follower, RaftMessage message) {

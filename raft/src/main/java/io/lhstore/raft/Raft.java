@@ -186,7 +186,7 @@ public final class Raft {
         boot = random.nextLong();
         postponeCampaign();
         if (leaderId != 0) {
-            acknowledge(leaderId, applied);
+            acknowledge(leaderId, applied, 0);
         }
     }
 
@@ -301,14 +301,15 @@ public final class Raft {
         long matched = Math.max(commit, previous + entries.size());
         commitThrough(Math.min(matched, message.getCommit()));
         settled = message.getSettled();
-        acknowledge(from, matched);
+        acknowledge(from, matched, commit > message.getCommit() ? commit : 0);
     }
 
-    private void acknowledge(int leader, long index) {
+    private void acknowledge(int leader, long index, long newerCommit) {
         sendAfterSync(
                 leader,
                 message(Kind.APPENDED)
                         .setIndex(index)
+                        .setCommit(newerCommit)
                         .setBoot(proven ? 0 : boot)
                         .setProven(proven));
     }

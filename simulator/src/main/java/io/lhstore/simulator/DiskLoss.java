@@ -21,11 +21,13 @@ final class DiskLoss {
     private final Cluster cluster;
     private final Dice dice;
     private final Map<String, List<Disk>> copies = new HashMap<>();
+    private final List<Host> suspects;
     private @Nullable Host forgetful;
 
     DiskLoss(Cluster cluster) {
         this.cluster = cluster;
         this.dice = cluster.world.newDice();
+        this.suspects = new ArrayList<>(cluster.hosts());
     }
 
     void keepCopying() {
@@ -50,6 +52,7 @@ final class DiskLoss {
             return false;
         }
         forgetful = host;
+        suspects.add(host);
         if (fault == Fault.BIT_FLIP) {
             host.damage(dice.nextBoolean());
             return true;
@@ -74,22 +77,16 @@ final class DiskLoss {
         }
     }
 
+    /** A new cluster's disks are all empty, so at first every node must be proven. */
     private boolean hasRecovered() {
-        Host host = forgetful;
-        if (host == null) {
-            return true;
-        }
         // A node that is down may hold the only record of a configuration.
-        boolean allSeen = cluster.hosts().stream().allMatch(other -> other.isUp() || other.isDestroyed());
-        boolean recovered = allSeen
-                && !host.isDamaged()
-                && cluster.member(host)
-                        .filter(member -> new Health(cluster).isProvenEverywhere(member.getId()))
-                        .isPresent();
-        if (recovered) {
-            cluster.world.note(host.name(), "recoveries from a lost disk");
-            forgetful = null;
+        if (!suspects.isEmpty() && cluster.hosts().stream().allMatch(host -> host.isUp() || host.isDestroyed())) {
+            Health health = new Health(cluster);
+            suspects.removeIf(host -> !host.isDamaged()
+                    && cluster.member(host)
+                            .filter(member -> health.isProvenEverywhere(member.getId()))
+                            .isPresent());
         }
-        return recovered;
+        return suspects.isEmpty();
     }
 }

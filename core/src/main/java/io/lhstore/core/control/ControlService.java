@@ -35,6 +35,10 @@ public final class ControlService implements Service {
         return layout;
     }
 
+    public long oldestView() {
+        return controller.oldestView();
+    }
+
     public void onReport(Report report) {
         controller.onReport(report, context.now());
     }

@@ -70,6 +70,11 @@ public final class Controller {
         }
     }
 
+    /** No live node routes, or has a forwarded request in flight, under an older table than this. */
+    public long oldestView() {
+        return Math.min(roster.oldestView(), layout.version());
+    }
+
     /** Drain and remove. OK means that a coming change will show it, unless this leader is deposed first. */
     public Response.Builder onAdmin(AdminRequest request) {
         if (!plan.ready()) {

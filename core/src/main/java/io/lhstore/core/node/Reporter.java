@@ -93,7 +93,8 @@ final class Reporter {
         Replica replica = replicas.find(Groups.CONTROL);
         Directive.Builder directive = Directive.newBuilder()
                 .setLeader(replica == null ? 0 : replica.raft().leaderId())
-                .setTerm(control == null ? 0 : control.id());
+                .setTerm(control == null ? 0 : control.id())
+                .setOldestView(control == null ? 0 : control.oldestView());
         Layout layout = control == null ? context.layout : control.layout();
         if (layout.version() > report.getTableVersion()) {
             directive.setTable(layout.since(report.getTableVersion()));
@@ -109,6 +110,7 @@ final class Reporter {
 
     void onDirective(Directive directive) {
         directory.learn(Groups.CONTROL, directive.getLeader());
+        context.peers.hearOldestView(directive.getOldestView());
         if (directive.getTerm() != 0) {
             unanswered = 0;
             if (directive.getTerm() != controlTerm) {

@@ -64,7 +64,7 @@ final class Upkeep {
         List<Range> ranges = new ArrayList<>();
         for (Replica replica : buckets ? replicas.all() : List.<Replica>of()) {
             Range range = replica.range();
-            if (range != null) {
+            if (range != null && replica.machine() != null) {
                 measured.add(replica);
                 ranges.add(range);
             }

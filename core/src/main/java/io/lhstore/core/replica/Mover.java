@@ -86,10 +86,11 @@ final class Mover {
         }
         List<Integer> voters = replica.raft().configuration().getVotersList();
         List<Integer> others = without(without(voters, wanted), List.of(context.self()));
-        if (others.isEmpty()) {
-            handOver(replica, leader, placement, healthy.getFirst());
-        } else {
+        if (!others.isEmpty()) {
             reconfigure(replica, leader, placement, without(voters, others.subList(0, 1)), List.of());
+        } else if (healthy.contains(wanted.getFirst())) {
+            // To no other: a request that followed two hand-overs would need a third forward.
+            handOver(replica, leader, placement, wanted.getFirst());
         }
     }
 
@@ -133,12 +134,19 @@ final class Mover {
         if (configuration.getEpoch() < placement.getVersion()) {
             // Else a successor with an older table would hand the group straight back.
             reconfigure(replica, leader, placement, configuration.getVotersList(), List.of());
-        } else if (context.now() >= nextHandOver.get(replica.group())) {
+        } else if (context.now() >= nextHandOver.get(replica.group()) && !awaitsFence(placement)) {
             nextHandOver.put(replica.group(), context.now() + 3 * context.settings.get(Setting.ELECTION_MILLIS));
             context.count(Counter.LEADER_TRANSFERS);
             replica.pause();
             leader.handOver(successor);
         }
+    }
+
+    /** The paper's route has no forward to spare, so every node must first know to leave it for this bucket. */
+    private boolean awaitsFence(Placement placement) {
+        return context.settings.isOn(Setting.PAPER_FORWARDING)
+                && placement.getTargetCount() > 0
+                && context.peers.oldestView() < placement.getVersion();
     }
 
     private void reconfigure(

@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** All replicas on this node. No two of them ever claim overlapping ranges. */
 public final class Replicas {
+    private static final long SMALL_TAIL_BYTES = 64 << 10;
+
     final Machine.Loader loader;
     final Tuning tuning;
     final SnapshotSender sender;
@@ -177,7 +179,10 @@ public final class Replicas {
         }
         List<Replica> longestFirst = new ArrayList<>(all);
         longestFirst.sort(Comparator.comparingLong(replica -> -replica.raft().tailBytes()));
-        for (int i = 0; excess > 0; i++) {
+        // Without its tail, a snapshot would be out of date on arrival, and so would the next.
+        longestFirst.removeIf(replica ->
+                replica.raft().tailBytes() <= Math.max(replica.bytes(), SMALL_TAIL_BYTES) && sender.isSending(replica));
+        for (int i = 0; excess > 0 && i < longestFirst.size(); i++) {
             excess -= longestFirst.get(i).raft().tailBytes();
             longestFirst.get(i).raft().dropTail();
         }

@@ -124,6 +124,8 @@ final class SnapshotReceiver {
                     .setPoint(install.offer.getPoint())
                     .setState(install.state)
                     .build());
+            // It may lead before it is measured, and a size of 0 would set the balancer moving it back.
+            replica.estimate(install.offer.getBytes());
             replica.advance();
         }
     }

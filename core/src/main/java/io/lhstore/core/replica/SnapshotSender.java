@@ -58,6 +58,10 @@ final class SnapshotSender {
         }
     }
 
+    boolean isSending(Replica replica) {
+        return transfers.stream().anyMatch(transfer -> transfer.replica == replica);
+    }
+
     void acknowledged(SnapshotAck ack) {
         for (Transfer transfer : List.copyOf(transfers)) {
             if (transfer.id == ack.getTransfer()) {
@@ -117,6 +121,7 @@ final class SnapshotSender {
                     .setTerm(replica.raft().term())
                     .setPoint(replica.raft().appliedPoint())
                     .setLevel(machine.level())
+                    .setBytes(replica.bytes())
                     .addAllSplits(machine.splits()));
         }
 

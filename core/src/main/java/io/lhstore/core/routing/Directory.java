@@ -77,8 +77,8 @@ public final class Directory {
         Machine machine = addressed == null ? null : addressed.machine();
         if (addressed != null && machine != null) {
             int next = Lh.forward(hash, addressed.group(), machine.level());
-            boolean trusted = paperForwarding || addressed.service() != null;
-            if (next == addressed.group() ? trusted : paperForwarding && replica(next) == null) {
+            boolean byPaper = paperForwarding && !isMoving(context.layout.owner(hash));
+            if (next == addressed.group() ? byPaper || addressed.service() != null : byPaper && replica(next) == null) {
                 return next;
             }
         }
@@ -91,6 +91,11 @@ public final class Directory {
             owner = Lh.forward(hash, owner, split == null ? 0 : split.level());
         }
         return owner;
+    }
+
+    private boolean isMoving(int bucket) {
+        Placement placement = context.layout.placement(bucket);
+        return placement != null && placement.getTargetCount() > 0;
     }
 
     private static boolean holds(Replica replica, long position) {

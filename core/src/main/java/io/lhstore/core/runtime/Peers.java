@@ -12,6 +12,16 @@ public final class Peers {
     private final Int2LongMap heardAt = new Int2LongOpenHashMap();
     private final Int2LongMap suspectUntil = new Int2LongOpenHashMap();
     private final IntSet full = new IntOpenHashSet();
+    private long oldestView;
+
+    /** No live node routes under an older table than this. */
+    public long oldestView() {
+        return oldestView;
+    }
+
+    public void hearOldestView(long version) {
+        oldestView = Math.max(oldestView, version);
+    }
 
     public void heard(int node, boolean diskFull, long now) {
         heardAt.put(node, now);

@@ -42,7 +42,8 @@ public final class Host implements Wires.Endpoint {
     private boolean destroyed;
     private @Nullable Boot boot;
 
-    public Host(World world, Wires wires, Member self, Supplier<List<String>> seeds, Settings settings, Hardware hardware) {
+    public Host(
+            World world, Wires wires, Member self, Supplier<List<String>> seeds, Settings settings, Hardware hardware) {
         this.world = world;
         this.wires = wires;
         this.dice = world.newDice();
@@ -227,7 +228,8 @@ public final class Host implements Wires.Endpoint {
         final Node node;
 
         Boot() {
-            node = new Node(self, seeds.get(), settings, new Environment(this, lanes, disk.log(), disk.rows(), dice.split()));
+            node = new Node(
+                    self, seeds.get(), settings, new Environment(this, lanes, disk.log(), disk.rows(), dice.split()));
             loop.tickEvery(
                     settings.get(Setting.TICK_MILLIS) * World.MILLI,
                     () -> exitIfRemoved(() -> node.tick(clock.monotonicMillis(), clock.wallMillis())));

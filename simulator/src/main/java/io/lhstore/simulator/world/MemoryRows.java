@@ -91,7 +91,8 @@ public final class MemoryRows implements Rows {
         this.sequence = Math.max(this.sequence, sequence);
         for (RowChange change : changes) {
             switch (change) {
-                case Version version -> replace(version.key(), history(version.key()).with(version), undo);
+                case Version version ->
+                    replace(version.key(), history(version.key()).with(version), undo);
                 case RollbackMarker marker ->
                     replace(marker.key(), history(marker.key()).with(marker), undo);
                 case Clear clear ->
