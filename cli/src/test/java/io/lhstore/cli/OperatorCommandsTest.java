@@ -71,11 +71,11 @@ class OperatorCommandsTest {
                 now.at("/nodes/0/replicas").asInt() == 0 && now.get("moving").asInt() == 0);
         assertThat(cli.run("verify").ok()).contains("1 keys", "0 problems");
 
+        cli.run("node", "remove", "1").ok();
+        await(now -> now.get("healthy").asBoolean() && now.get("nodes").size() == 3);
+
         cli.run("cluster", "down", "--dir", "d").ok();
         cli.run("cluster", "up", "--dir", "d").ok();
-        cli.run("node", "remove", "1").ok();
-        kill(1);
-        await(now -> now.get("healthy").asBoolean());
         assertThat(cli.run("get", "kept").ok()).isEqualTo("1\n");
     }
 

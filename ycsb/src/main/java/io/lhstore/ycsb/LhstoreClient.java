@@ -61,6 +61,7 @@ public final class LhstoreClient extends DB {
 
     /** Rows are hashed, so there is no range of them to scan. */
     @Override
+    @SuppressWarnings("NonApiType") // YCSB chose the types.
     public Status scan(
             String table, String start, int count, Set<String> fields, Vector<HashMap<String, ByteIterator>> result) {
         return Status.NOT_IMPLEMENTED;

@@ -30,7 +30,7 @@ final class Demo {
     private static final int VICTIM = 1;
     private static final int SPLITS = 50;
     /** Tiny, so that half a minute of crawling splits the file as weeks of it would. */
-    private static final long BUCKET_BYTES = 64 << 10;
+    private static final long BUCKET_BYTES = 512 << 10;
 
     private static final int WARM_UP_SECONDS = 5;
     private static final Duration ACT = Duration.ofSeconds(6);
