@@ -12,6 +12,11 @@
   <artifactId>lhstore-examples</artifactId>
   <description>A small web indexer, written as an application would use the client.</description>
 
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.lhstore</groupId>

@@ -12,6 +12,11 @@
   <artifactId>lhstore-ycsb</artifactId>
   <description>A binding for the Yahoo! Cloud Serving Benchmark.</description>
 
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.lhstore</groupId>

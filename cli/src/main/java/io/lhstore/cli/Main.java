@@ -1,9 +1,10 @@
 package io.lhstore.cli;
 
 import io.lhstore.bench.BenchCommand;
+import io.lhstore.bench.chaos.ChaosCommand;
 import io.lhstore.cli.demo.DemoCommand;
 import io.lhstore.server.NodeCommand;
-import java.util.Objects;
+import java.util.List;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -27,8 +28,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
             "",
             "Exit codes: 0 done, 1 not found or a check failed, 2 bad usage or input, 3 unavailable or conflict, 4"
                     + " outcome unknown."
-        },
-        subcommands = {
+        })
+public final class Main {
+    private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
@@ -50,10 +52,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
             BulkCommands.Restore.class,
             CertsCommand.class,
             BenchCommand.class,
-            Main.Completion.class,
-            HelpCommand.class
-        })
-public final class Main {
+            ChaosCommand.class,
+            Completion.class,
+            HelpCommand.class);
+
     @Option(
             names = {"-V", "--version"},
             versionHelp = true,
@@ -63,22 +65,35 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
-        System.exit(commandLine().execute(args));
+        System.exit(commandLine(args.length == 0 ? "" : args[0]).execute(args));
     }
 
-    static CommandLine commandLine() {
+    static CommandLine commandLine(String first) {
         CommandLine program = new CommandLine(new Main());
         program.getCommandSpec().version("lhstore " + Main.class.getPackage().getImplementationVersion());
-        Objects.requireNonNull(program.getSubcommands().get("node"))
-                .addSubcommand(new AdminCommands.Drain())
-                .addSubcommand(new AdminCommands.Remove())
-                .addSubcommand(new AdminCommands.Trust());
+        neededFor(first).forEach(program::addSubcommand);
+        CommandLine node = program.getSubcommands().get("node");
+        if (node != null) {
+            node.addSubcommand(new AdminCommands.Drain())
+                    .addSubcommand(new AdminCommands.Remove())
+                    .addSubcommand(new AdminCommands.Trust());
+        }
         styleHelp(program);
         // A key may start with @, and must not be taken for a file of arguments.
         return program.setExpandAtFiles(false)
                 .setParameterExceptionHandler((failure, _) -> badUsage(failure))
                 .setExecutionExceptionHandler(
                         (failure, _, _) -> Exit.of(failure).report());
+    }
+
+    /** Reading the options of every command would be a large part of a short one's time. */
+    private static List<Class<?>> neededFor(String name) {
+        return COMMANDS.stream()
+                .filter(command -> command != HelpCommand.class && command != Completion.class)
+                .filter(command -> command.getAnnotation(Command.class).name().equals(name))
+                .findAny()
+                .map(List::<Class<?>>of)
+                .orElse(COMMANDS);
     }
 
     private static void styleHelp(CommandLine command) {

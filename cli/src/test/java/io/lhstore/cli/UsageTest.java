@@ -77,7 +77,7 @@ class UsageTest {
     @Test
     void theManualNamesEveryCommand() throws IOException {
         String manual = Files.readString(Path.of("../docs/commands.md"));
-        assertThat(Main.commandLine().getSubcommands().keySet())
+        assertThat(Main.commandLine("help").getSubcommands().keySet())
                 .allSatisfy(name -> assertThat(manual).contains("`" + name));
     }
 }

@@ -90,9 +90,10 @@ class YcsbTest {
                 "-cp",
                 System.getProperty("java.class.path"),
                 "site.ycsb.Client"));
-        String options = "-P workloads/%s.properties -threads 8 -p recordcount=500 -p operationcount=2000 %s".formatted(workload, arguments);
-command.addAll(List.of(options.split(" ")));
-command.addAll(List.of("-p", "lhstore.cluster=" + cluster.addresses()));
+        String options = "-P workloads/%s.properties -threads 8 -p recordcount=500 -p operationcount=2000 %s"
+                .formatted(workload, arguments);
+        command.addAll(List.of(options.split(" ")));
+        command.addAll(List.of("-p", "lhstore.cluster=" + cluster.addresses()));
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         assertThat(process.onExit().join().exitValue()).as(output).isZero();
