@@ -33,6 +33,11 @@ nodes that take no snapshots. Every change is checked against the truth (`TableR
 | A drain never ended | A node that took no snapshots was always the emptiest, so it was chosen again after every time-out | A node on which a move got stuck is left out for twice the patience |
 | The same drain still never ended | The control group's own move had no time-out | It has one |
 
+The whole-system simulator then found two that the model could not, since it has no requests and one table. A new
+preferred leader was written straight into `replicas`, so requests went there before it led and came back: a third
+forward. A handover is now a `target` like any move. And a delta left out members that looked unchanged, though they had
+differed in a version that the sender skipped and the receiver held.
+
 One case was designed for rather than found. A child is born on its parent's voters, and the parent's report is the
 quickest way to learn of it. But if repair moves the parent between the split and that report, the report names the
 wrong voters, and the table would tell a real voter of the child to delete its replica. So when the parent has a

@@ -1,6 +1,7 @@
 package io.lhstore.simulator;
 
 import io.lhstore.simulator.Simulation.Result;
+import io.lhstore.simulator.control.ControlScale;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -50,6 +51,13 @@ public final class Main {
         Result result = Simulation.run(seed, dice -> Scenario.large(nodes), null);
         result.counts().forEach((name, count) -> out.printf("%-44s %,14d%n", name, count));
         return report(result);
+    }
+
+    @Command(mixinStandardHelpOptions = true, description = "Measures the control group among modelled nodes.")
+    void control(
+            @Option(names = "--nodes", paramLabel = "N", defaultValue = "3000") int nodes,
+            @Option(names = "--buckets", paramLabel = "N", defaultValue = "800000") int buckets) {
+        ControlScale.measure(nodes, buckets);
     }
 
     private int report(Result result) {

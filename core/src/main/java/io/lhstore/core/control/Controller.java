@@ -55,7 +55,7 @@ public final class Controller {
         systemGroups = new SystemGroups(plan, roster, settings);
         balancer = new Balancer(plan, ring, placer, splitter, settings);
         leaderBalancer = new LeaderBalancer(plan, ring, placer, splitter, settings);
-        retirement = new Retirement(plan, roster);
+        retirement = new Retirement(plan, roster, settings);
         plan.index(BUCKETS_INDEXED_PER_TICK);
     }
 
@@ -80,14 +80,7 @@ public final class Controller {
         if (!plan.ready()) {
             return Response.newBuilder().setCode(Response.Code.RETRY).setDetail("the control group has a new leader");
         }
-        String objection = switch (request.getActionCase()) {
-            case DRAIN -> retirement.retire(request.getDrain(), Member.State.DRAINING);
-            case REMOVE -> retirement.retire(request.getRemove(), Member.State.REMOVED);
-            default -> "not a request for the control group";
-        };
-        return objection == null
-                ? Response.newBuilder()
-                : Response.newBuilder().setCode(Response.Code.INVALID).setDetail(objection);
+        return request.hasDrain() ? retirement.drain(request.getDrain()) : retirement.remove(request.getRemove());
     }
 
     /** To be called every tick. A returned delta must apply before the next call, or this controller be dropped. */

@@ -1,9 +1,15 @@
 package io.lhstore.core.control;
 
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Placement;
+import io.lhstore.protocol.wire.Response;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -12,15 +18,42 @@ import org.jspecify.annotations.Nullable;
 final class Retirement {
     private final Plan plan;
     private final Roster roster;
+    private final long reportMillis;
+    private final Map<Integer, Long> removalAskedAt = new HashMap<>();
 
-    Retirement(Plan plan, Roster roster) {
+    Retirement(Plan plan, Roster roster, Settings settings) {
+        reportMillis = settings.get(Setting.REPORT_MILLIS);
         this.plan = plan;
         this.roster = roster;
     }
 
+    Response.Builder drain(int id) {
+        return answer(retire(id, Member.State.DRAINING));
+    }
+
+    /** A node that was stopped a moment ago still counts as live, so the refusal waits until it has been heard again. */
+    Response.Builder remove(int id) {
+        Host host = roster.find(id);
+        if (host != null && host.live && !held(host).isEmpty()) {
+            long askedAt = removalAskedAt.computeIfAbsent(id, unused -> plan.now());
+            if (host.heardAt <= askedAt + reportMillis) {
+                return Response.newBuilder()
+                        .setCode(Response.Code.RETRY)
+                        .setDetail("node " + id + " may still be alive");
+            }
+        }
+        removalAskedAt.remove(id);
+        return answer(retire(id, Member.State.REMOVED));
+    }
+
+    private static Response.Builder answer(@Nullable String objection) {
+        return objection == null
+                ? Response.newBuilder()
+                : Response.newBuilder().setCode(Response.Code.INVALID).setDetail(objection);
+    }
+
     /** Returns why the node cannot take that state, or null once it has it. */
-    @Nullable
-    String retire(int id, Member.State state) {
+    private @Nullable String retire(int id, Member.State state) {
         Host host = roster.find(id);
         if (host == null) {
             return "there is no node " + Integer.toUnsignedString(id);
@@ -81,8 +114,7 @@ final class Retirement {
         groups.add(Groups.ORACLE);
         return groups.stream()
                 .map(plan::get)
-                .filter(placement -> placement.getReplicasList().contains(host.id)
-                        || placement.getTargetList().contains(host.id))
+                .filter(placement -> Layout.names(placement, host.id))
                 .toList();
     }
 }

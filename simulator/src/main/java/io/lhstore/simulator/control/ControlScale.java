@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
-/** Measures the controller in a large cluster. Arguments: nodes and buckets. */
+/** Measures the controller in a large cluster, and prints a line for each phase. */
 public final class ControlScale {
     private static final long BUCKET_BYTES = 256L << 20;
     private static final long RETENTION_MILLIS = 600_000;
@@ -39,9 +39,7 @@ public final class ControlScale {
         };
     }
 
-    public static void main(String[] args) {
-        int nodes = args.length > 0 ? Integer.parseInt(args[0]) : 3000;
-        int buckets = args.length > 1 ? Integer.parseInt(args[1]) : 800_000;
+    public static void measure(int nodes, int buckets) {
         new ControlScale(nodes, buckets).run();
     }
 

@@ -64,7 +64,11 @@ class ControllerTest {
     }
 
     private Response remove(int node) {
-        return cluster.admin(AdminRequest.newBuilder().setRemove(node));
+        Response response;
+        while ((response = cluster.admin(AdminRequest.newBuilder().setRemove(node))).getCode() == Response.Code.RETRY) {
+            cluster.run(100);
+        }
+        return response;
     }
 
     private void assertEven(int nodes) {
@@ -172,6 +176,14 @@ class ControllerTest {
         cluster.run(5000);
         assertThat(cluster.layout.member(1).getState()).isEqualTo(Member.State.REMOVED);
         assertThat(remove(5).getDetail()).contains("add a node first");
+    }
+
+    @Test
+    void aNodeCanBeRemovedAsSoonAsItIsStopped() {
+        start(5, 64, 1);
+        cluster.setAlive(4, false);
+        assertThat(remove(4).getCode()).isEqualTo(Response.Code.OK);
+        assertThat(cluster.runUntil(() -> held(4) == 0, 20_000)).isPositive();
     }
 
     @Test
