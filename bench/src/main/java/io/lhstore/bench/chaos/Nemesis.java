@@ -47,6 +47,7 @@ final class Nemesis {
     private static final int MOST_NODES_ADDED = 20;
 
     private static final int FRAMES_PER_LOSS = 300;
+    private static final Duration FAILOVER = Duration.ofMillis(2500);
 
     private final LocalCluster cluster;
     private final Switchboard network;
@@ -130,11 +131,7 @@ final class Nemesis {
             case DEAFEN -> network.cut((from, to) -> to == node);
             case MUTE -> network.cut((from, to) -> from == node);
             case FLAKY -> network.cut((from, to) -> ThreadLocalRandom.current().nextInt(FRAMES_PER_LOSS) == 0);
-            case WIPE -> {
-                kill(node);
-                delete(cluster.data(node));
-                restart(node);
-            }
+            case WIPE -> loseDisk(node, () -> delete(cluster.data(node)));
             case OLD_DISK -> restoreOldDisk(node);
             case REPLACE_NODE -> replace(node);
             case DRAIN_NODE -> {
@@ -160,14 +157,25 @@ final class Nemesis {
             Patience.awaitHealth(admin);
             rest(2000);
         }
-        // The node's last commits are then on one other disk only.
-        separate(List.of(anyMember()));
-        rest(2000);
-        kill(node);
-        copy(oldCopy(node), cluster.data(node));
+        loseDisk(node, () -> copy(oldCopy(node), cluster.data(node)));
         delete(oldCopy(node));
-        journal.say("  node " + node + " returns with an old disk");
+    }
+
+    /** The case that plain Raft gets wrong: the node forgets commits, and then meets only one that missed them. */
+    private void loseDisk(int node, Runnable loss) {
+        int lagging = Stream.generate(this::anyMember)
+                .filter(other -> other != node)
+                .findFirst()
+                .orElseThrow();
+        separate(List.of(lagging));
+        Journal.sleep(FAILOVER);
+        kill(node);
+        loss.run();
+        network.heal();
+        separate(List.of(node, lagging));
         restart(node);
+        journal.say("  node " + node + " is back with another disk");
+        Journal.sleep(FAILOVER);
     }
 
     /** No fault may come on top: with one node gone for good, a restart of another needs an operator's trust. */
