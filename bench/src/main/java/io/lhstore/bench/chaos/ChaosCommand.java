@@ -157,9 +157,11 @@ public final class ChaosCommand implements Callable<Integer> {
                 while (System.nanoTime() - end < 0 && !journal.failed()) {
                     round.run();
                 }
-                Patience.awaitHealth(admin);
-                load.finish(store);
-                inspect(admin, journal);
+                if (!journal.failed()) {
+                    Patience.awaitHealth(admin);
+                    load.finish(store);
+                    inspect(admin, journal);
+                }
             } catch (RuntimeException e) {
                 journal.fail(e);
             }
