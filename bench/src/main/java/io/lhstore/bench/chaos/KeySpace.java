@@ -15,7 +15,8 @@ final class KeySpace {
     private static final int FIRST_ROWS = 200;
     private static final int VALUES_PER_NEW_ROW = 150;
     private static final int COLUMNS = 4;
-    private static final int RARE_LARGE = 1000;
+    private static final int VALUES_PER_PAGE = 10;
+    private static final int VALUES_PER_LARGE_PAGE = 1000;
 
     private final String prefix = "chaos-" + Long.toString(System.currentTimeMillis(), 36) + "-";
     private final AtomicLong values = new AtomicLong();
@@ -49,7 +50,9 @@ final class KeySpace {
         return number.matches("[0-9]{1,18}") && text.equals(value(Long.parseLong(number))) ? number : "'" + text + "'";
     }
 
+    /** Most are small. Pages are stored apart from their keys, and large ones span batches. */
     private static String value(long number) {
-        return (number + " ").repeat(number % RARE_LARGE == 0 ? 3000 : 1 + (int) (number % 40));
+        int copies = number % VALUES_PER_LARGE_PAGE == 0 ? 5000 : number % VALUES_PER_PAGE == 0 ? 400 : 1;
+        return (number + " ").repeat(copies + (int) (number % 37));
     }
 }
