@@ -69,8 +69,7 @@ final class Database {
                     families);
         } catch (RocksDBException e) {
             tuning.close();
-            // An invalid argument here is a database or a column family that is gone.
-            throw is(e, Status.Code.InvalidArgument) && !create ? damaged(e) : failure(e);
+            throw !create && isMissingAPart(e) ? damaged(e) : failure(e);
         }
         versions = families.get(0);
         notes = families.get(1);
@@ -201,7 +200,13 @@ final class Database {
         return e.getStatus() != null && e.getStatus().getCode() == code;
     }
 
-    static boolean isDiskFull(RocksDBException e) {
+    /** The Java API has no code for a file that is not found. */
+    private static boolean isMissingAPart(RocksDBException e) {
+        return is(e, Status.Code.InvalidArgument)
+                || String.valueOf(e.getMessage()).contains("No such file or directory");
+    }
+
+    private static boolean isDiskFull(RocksDBException e) {
         return is(e, Status.Code.IOError) && e.getStatus().getSubCode() == Status.SubCode.NoSpace;
     }
 

@@ -244,7 +244,8 @@ final class SegmentedLog implements Log, AutoCloseable {
             spare.add(oldest);
         }
         try {
-            while (bytesOf(spare) > needed) {
+            // As many spares stay as the log needed since it was last cut.
+            while (bytesOf(live) < needed && bytesOf(spare) > needed) {
                 Files.delete(spare.removeFirst().file);
             }
         } catch (IOException e) {

@@ -94,7 +94,7 @@ final class SizeSample {
     }
 
     synchronized long[] sizes(List<Range> ranges) {
-        if (!ranges.equals(asked)) {
+        if (!ranges.isEmpty() && !ranges.equals(asked)) {
             cutAt(ranges);
         }
         long[] sizes = new long[ranges.size()];

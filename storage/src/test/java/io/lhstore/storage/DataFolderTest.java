@@ -1,0 +1,246 @@
+package io.lhstore.storage;
+
+import static io.lhstore.core.io.LogContract.batch;
+import static io.lhstore.core.io.LogContract.replay;
+import static io.lhstore.core.io.RowsContract.drain;
+import static io.lhstore.core.io.RowsContract.key;
+import static io.lhstore.core.io.RowsContract.version;
+import static io.lhstore.storage.TestFolder.MEMORY_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.DamagedException;
+import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.RowChange.RollbackMarker;
+import io.lhstore.core.io.RowChange.SaveCheckpoint;
+import io.lhstore.core.io.Rows;
+import io.lhstore.protocol.Range;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DataFolderTest {
+    private static final ByteString CHECKPOINT = ByteString.copyFromUtf8("checkpoint");
+
+    private final TestFolder folder = new TestFolder();
+
+    @TempDir
+    Path scratch;
+
+    private Path path;
+
+    @BeforeEach
+    void namePath() {
+        path = scratch.resolve("new").resolve("data");
+    }
+
+    @AfterEach
+    void close() {
+        folder.close();
+    }
+
+    private static List<RowChange> contents() {
+        List<RowChange> contents = new ArrayList<>();
+        for (int i = 0; i < 600; i++) {
+            contents.add(version(key("row" + i, ""), 10, Integer.toString(i).repeat(i % 10 == 0 ? 1500 : 5)));
+            contents.add(new RollbackMarker(key("row" + i, ""), 15));
+        }
+        return contents;
+    }
+
+    /** As a node leaves it: a log batch, and the rows that came of it. */
+    private void fill() {
+        DataFolder open = folder.reopen(path);
+        replay(open.log(), 0);
+        open.log().append(batch(1, 100));
+        open.rows().write(1, contents());
+        open.rows().write(1, List.of(new SaveCheckpoint(CHECKPOINT)));
+        open.rows().flush();
+        folder.close();
+    }
+
+    /** Reads everything, and makes the checks that a starting node makes. */
+    private void checkContents() {
+        DataFolder open = folder.reopen(path);
+        Rows rows = open.rows();
+        if (!rows.checkpoint().equals(CHECKPOINT)) {
+            // The rows went back to before the flush, which is safe exactly if the log can bring them forward.
+            assertThat(drain(rows.export(Range.ALL))).isEmpty();
+            assertThat(replay(open.log(), 0)).containsExactly(batch(1, 100));
+            return;
+        }
+        replay(open.log(), rows.sequence());
+        assertThat(Set.copyOf(drain(rows.export(Range.ALL)))).isEqualTo(Set.copyOf(contents()));
+        for (RowChange change : contents()) {
+            if (change instanceof RowChange.Version version) {
+                assertThat(rows.read(version.key(), 11)).isEqualTo(version);
+                assertThat(rows.outcome(version.key(), 15)).isEqualTo(Rows.ROLLED_BACK);
+            }
+        }
+    }
+
+    private List<Path> files(String pattern) throws IOException {
+        try (Stream<Path> tree = Files.walk(path)) {
+            return tree.filter(file -> file.getFileName().toString().matches(pattern))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    private static void copyTree(Path from, Path to) throws IOException {
+        Disk.deleteTree(to);
+        try (Stream<Path> tree = Files.walk(from)) {
+            for (Path entry : tree.toList()) {
+                Files.copy(entry, to.resolve(from.relativize(entry)));
+            }
+        }
+    }
+
+    @Test
+    void tellsWhetherItWasEmpty() {
+        assertThat(folder.reopen(path).wasEmpty()).isTrue();
+        assertThat(folder.reopen(path).wasEmpty()).isFalse();
+    }
+
+    @Test
+    void refusesASecondUserInThisProcessAndInAnother() throws Exception {
+        folder.reopen(path);
+        assertThatThrownBy(() -> DataFolder.open(path, MEMORY_BYTES)).hasMessageContaining("in use");
+        assertThatThrownBy(() -> DataFolder.setAside(path)).hasMessageContaining("in use");
+        Process other = new ProcessBuilder(
+                        ProcessHandle.current().info().command().orElseThrow(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Opener.class.getName(),
+                        path.toString())
+                .redirectErrorStream(true)
+                .start();
+        assertThat(other.inputReader().lines()).anyMatch(line -> line.contains("in use"));
+        assertThat(other.waitFor()).isNotZero();
+    }
+
+    static final class Opener {
+        public static void main(String[] arguments) throws IOException {
+            DataFolder.open(Path.of(arguments[0]), MEMORY_BYTES).close();
+        }
+    }
+
+    @Test
+    void leavesAForeignFolderAlone() throws IOException {
+        Path letter = Files.writeString(Files.createDirectories(path).resolve("letter.txt"), "Dear");
+        assertThatThrownBy(() -> DataFolder.open(path, MEMORY_BYTES))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("not an lhstore data folder");
+        assertThatThrownBy(() -> DataFolder.open(letter, MEMORY_BYTES)).hasMessageContaining("not a folder");
+        assertThat(Disk.list(path)).containsExactly(letter);
+    }
+
+    @Test
+    void refusesAnUnknownFormatAndLosesNothing() throws IOException {
+        fill();
+        Path format = files("FORMAT").getFirst();
+        String known = Files.readString(format);
+        Files.writeString(format, "lhstore data format 99\nanything");
+        assertThatThrownBy(() -> DataFolder.open(path, MEMORY_BYTES))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("data format 99");
+        Files.writeString(format, known);
+        checkContents();
+    }
+
+    @Test
+    void startsEmptyOnceItsContentsAreSetAside() throws IOException {
+        for (int time = 0; time < 2; time++) {
+            fill();
+            assertThat(DataFolder.setAside(path).resolve("FORMAT")).exists();
+            DataFolder open = folder.reopen(path);
+            assertThat(open.wasEmpty()).isTrue();
+            assertThat(open.rows().sequence()).isZero();
+            assertThat(replay(open.log(), 0)).isEmpty();
+        }
+    }
+
+    @Test
+    void anOldLogBesideNewRowsIsDamage() throws IOException {
+        fill();
+        Path log = files("log").getFirst();
+        copyTree(log, scratch.resolve("old"));
+        DataFolder open = folder.reopen(path);
+        replay(open.log(), 1);
+        open.log().append(batch(2, 100));
+        open.rows().write(2, List.of());
+        open.rows().flush();
+        folder.close();
+        copyTree(scratch.resolve("old"), log);
+        assertThatThrownBy(this::checkContents).isInstanceOf(DamagedException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".*\\.sst", ".*\\.values", "MANIFEST.*", "CURRENT", "FORMAT", "log", "rows", "values"})
+    void aMissingPartIsDamage(String pattern) throws IOException {
+        fill();
+        Disk.deleteTree(files(pattern).getFirst());
+        assertThatThrownBy(this::checkContents).isInstanceOf(DamagedException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".*\\.sst", ".*\\.values"})
+    void aFileThatIsCutShortIsDamage(String pattern) throws IOException {
+        fill();
+        Path file = files(pattern).getFirst();
+        FaultyDisk.truncate(file, Files.size(file) - 1);
+        assertThatThrownBy(this::checkContents).isInstanceOf(DamagedException.class);
+    }
+
+    /** A bit that nothing reads may flip unnoticed, so the test is that no answer changes and most are noticed. */
+    @ParameterizedTest
+    @ValueSource(strings = {".*\\.sst", ".*\\.values", "MANIFEST.*", "CURRENT"})
+    void aFlippedBitIsDamageOrHarmless(String pattern) throws IOException {
+        fill();
+        Path intact = scratch.resolve("intact");
+        copyTree(path, intact);
+        Random random = new Random(3);
+        int noticed = 0;
+        int flips = Integer.getInteger("flips", 24);
+        for (int flip = 0; flip < flips; flip++) {
+            List<Path> files = files(pattern);
+            Path file = files.get(random.nextInt(files.size()));
+            FaultyDisk.flipBit(file, random.nextLong(Files.size(file)), random.nextInt(8));
+            try {
+                checkContents();
+            } catch (DamagedException e) {
+                noticed++;
+            }
+            folder.close();
+            copyTree(intact, path);
+        }
+        assertThat(noticed).isGreaterThan(flips / 2);
+    }
+
+    @Test
+    void noRowsBecomeDurableAfterAFailedSyncOfValues() throws IOException {
+        folder.reopen(path);
+        folder.close();
+        FaultyDisk disk = new FaultyDisk(path);
+        try (RocksRows rows = RocksRows.open(path.resolve("current"), MEMORY_BYTES, disk)) {
+            rows.write(1, contents());
+            disk.failNextSync.set(true);
+            assertThatThrownBy(rows::flush).hasMessageContaining("Input/output error");
+            assertThatThrownBy(rows::flush).hasMessageContaining("Input/output error");
+            assertThatThrownBy(() -> rows.write(2, List.of())).hasMessageContaining("Input/output error");
+        }
+        assertThat(folder.reopen(path).rows().sequence()).isZero();
+    }
+}
