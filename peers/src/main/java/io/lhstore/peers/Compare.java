@@ -204,7 +204,7 @@ public final class Compare implements Callable<Integer> {
                     concurrency.orElse(CROWD), warmUp, rate.isPresent() ? SHORT_SECONDS : seconds, seeds.nextLong()));
             best = Optional.of(
                             rate.isPresent() ? search.run(Plan.open(rate.get(), 1, seconds, seeds.nextLong())) : peak)
-                    .filter(run -> run.keeps(RateSearch.P99_LIMIT));
+                    .filter(run -> run.total().keeps(RateSearch.P99_LIMIT));
         } else {
             RateSearch.Result found = search.find(warmUp, seconds);
             curve.addAll(found.trials());

@@ -54,9 +54,6 @@ public final class Failover extends AtPeak {
         }
         double healing = lab.await("the cluster is healthy", Duration.ofMinutes(2), Status::healthy);
         Measurement measured = lab.stop(load);
-        List<Tally> seconds = measured.timeline();
-        IntStream.range(struck, seconds.size())
-                .forEach(second -> lab.score.note("%3d s %s".formatted(second - struck, seconds.get(second))));
 
         lab.score.atMost(
                 name + ": longest transaction, return included, ms",
@@ -74,7 +71,7 @@ public final class Failover extends AtPeak {
     private static double recovery(Measurement outage) {
         return IntStream.rangeClosed(0, outage.timeline().size() - GOOD_SECONDS)
                 .filter(first -> IntStream.range(first, first + GOOD_SECONDS)
-                        .allMatch(second -> outage.slice(second, second + 1).keeps(RateSearch.P99_LIMIT)))
+                        .allMatch(second -> outage.timeline().get(second).keeps(RateSearch.P99_LIMIT)))
                 .asDoubleStream()
                 .findFirst()
                 .orElse(Double.POSITIVE_INFINITY);

@@ -7,6 +7,7 @@ import io.lhstore.bench.load.Plan;
 import io.lhstore.bench.load.ProcessCpu;
 import io.lhstore.bench.load.RateSearch;
 import io.lhstore.bench.load.Run;
+import io.lhstore.bench.load.Tally;
 import io.lhstore.bench.workload.Clients;
 import io.lhstore.bench.workload.Crawl;
 import io.lhstore.bench.workload.Dataset;
@@ -81,7 +82,7 @@ final class Lab implements AutoCloseable {
     /** Starts open-loop load that goes on until it is stopped, and returns once it has warmed up. */
     Run startLoad(Operation operation, double rate) {
         Run run = Run.start(
-                operation, Plan.open(rate, WARM_UP, Plan.UNTIL_STOPPED, random().nextLong()), Run.Observer.NONE);
+                operation, Plan.open(rate, WARM_UP, Plan.UNTIL_STOPPED, random().nextLong()), this::noteIfSlow);
         sleep(WARM_UP);
         return run;
     }
@@ -187,6 +188,13 @@ final class Lab implements AutoCloseable {
     public void close() {
         clients.close();
         operator.close();
+    }
+
+    private boolean noteIfSlow(int second, Tally tally) {
+        if (!tally.keeps(RateSearch.P99_LIMIT)) {
+            score.note("slow second: " + tally);
+        }
+        return true;
     }
 
     private List<Long> pids() {

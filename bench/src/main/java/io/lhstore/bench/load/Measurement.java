@@ -54,14 +54,6 @@ public record Measurement(
         return timed.serverCpuNanos() / 1000.0 / Math.max(1, timed.committed());
     }
 
-    /** Whether p99 was within {@code limit}, with nothing failed or dropped. */
-    public boolean keeps(Duration limit) {
-        Tally total = total();
-        return total.committed() > 0
-                && total.failed() + total.dropped() == 0
-                && total.missed(limit) * 100 <= total.committed();
-    }
-
     @Override
     public String toString() {
         Tally total = total();

@@ -61,7 +61,7 @@ public final class RateSearch {
         while (rate > best.map(Trial::offered).orElse(LOWEST_RATE)) {
             Trial trial = trial(rate, seconds);
             trials.add(trial);
-            if (!trial.measurement.keeps(limit)) {
+            if (!trial.measurement.total().keeps(limit)) {
                 rate *= ++misses <= FINE_STEPS ? STEP_DOWN : COARSE_STEP_DOWN;
                 continue;
             }

@@ -39,6 +39,13 @@ public record Tally(Histogram micros, long failed, long dropped, long retries, l
         return micros.getMaxValue() / 1000.0;
     }
 
+    /** Whether p99 was within {@code limit}, with nothing failed or dropped. */
+    public boolean keeps(Duration limit) {
+        return committed() > 0
+                && failed + dropped == 0
+                && missed(limit) * 100 <= committed();
+    }
+
     /** The operations that failed, were dropped, or took longer than {@code limit}. */
     long missed(Duration limit) {
         long inTime = micros.getCountBetweenValues(0, Math.min(limit.toNanos() / 1000, micros.getMaxValue()));

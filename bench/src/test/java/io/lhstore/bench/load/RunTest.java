@@ -19,7 +19,7 @@ class RunTest {
         assertThat(run.total().committed()).isGreaterThan(50);
         assertThat(run.total().millisAt(50)).isGreaterThan(100);
         assertThat(run.total().mostRetries()).isEqualTo(2);
-        assertThat(run.keeps(RateSearch.P99_LIMIT)).isFalse();
+        assertThat(run.total().keeps(RateSearch.P99_LIMIT)).isFalse();
     }
 
     @Test
@@ -53,7 +53,7 @@ class RunTest {
                 .stop();
         assertThat(run.total().failed()).isEqualTo(3);
         assertThat(run.firstFailure()).contains("no leader");
-        assertThat(run.keeps(Duration.ofHours(1))).isFalse();
+        assertThat(run.total().keeps(Duration.ofHours(1))).isFalse();
     }
 
     @Test
