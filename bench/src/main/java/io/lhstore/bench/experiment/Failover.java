@@ -3,7 +3,6 @@ package io.lhstore.bench.experiment;
 import io.lhstore.bench.load.Measurement;
 import io.lhstore.bench.load.RateSearch;
 import io.lhstore.bench.load.Run;
-import io.lhstore.bench.load.Tally;
 import io.lhstore.bench.workload.Crawl;
 import io.lhstore.client.admin.Status;
 import java.time.Duration;

@@ -41,20 +41,25 @@ public final class LargeInputs extends Experiment {
 
     @Override
     void conduct(Lab lab) {
-        // The first pass compiles the code. The second overwrites its keys, and the third those and nine times as many.
-        timeCalls(lab, 10, new HashMap<>());
-        timeCalls(lab, 10, small);
+        timeAll(lab, 10, small);
         double smallMemory = lab.largestNodeMebibytes();
-        timeCalls(lab, 1, large);
+        timeAll(lab, 1, large);
         lab.score.report("largest node's memory at a tenth, MiB", smallMemory);
         lab.score.report("largest node's memory at full size, MiB", lab.largestNodeMebibytes());
-        timeRestart(lab, 10, small);
-        timeRestart(lab, 1, large);
         large.forEach((name, seconds) -> {
             double tenth = small.getOrDefault(name, 0.0);
             lab.score.atMost(
                     "%s: %.3f s, over %.3f s at a tenth".formatted(name, seconds, tenth), seconds / tenth, LINEAR);
         });
+    }
+
+    /** The larger pass overwrites the smaller one's keys, so a scan finds its own pass's and no others. */
+    private static void timeAll(Lab lab, int divisor, Map<String, Double> times) {
+        lab.score.note("at 1/" + divisor + " of the size");
+        timeRestart(lab, divisor, times);
+        // The restarted nodes compile their code during the first of these.
+        timeCalls(lab, divisor, new HashMap<>());
+        timeCalls(lab, divisor, times);
     }
 
     private static void timeCalls(Lab lab, int divisor, Map<String, Double> times) {
@@ -72,7 +77,7 @@ public final class LargeInputs extends Experiment {
         watch.time("list them", () -> stream(lab, columns.size(), snapshot -> snapshot.list("wide", "")));
         watch.time(
                 "scan all of the above",
-                () -> stream(lab, values.size() + many.size() + columns.size(), Snapshot::scan));
+                () -> stream(lab, LOG_ROWS / divisor + values.size() + many.size() + columns.size(), Snapshot::scan));
     }
 
     private static void timeRestart(Lab lab, int divisor, Map<String, Double> times) {

@@ -22,7 +22,12 @@ import picocli.CommandLine.Option;
         name = "stale-clients",
         description = "Clients sleep through splits and the moves that follow, and then all start at once.")
 public final class StaleClients extends Experiment {
-    private static final Dataset DATA = Dataset.crawl(50_000);
+    /** It adds no pages, so that every adjustment is for a split that was slept through. */
+    private static final Dataset DATA = Dataset.overwrites(50_000);
+
+    /** Long enough for a client to close its connections. Those with current images sleep too, for a fair comparison. */
+    private static final int IDLE_SECONDS = 80;
+
     private static final int BURST_SECONDS = 3;
     private static final int WARM_UP_SECONDS = 10;
     private static final int READS_TO_LEARN = 4;
@@ -47,46 +52,55 @@ public final class StaleClients extends Experiment {
 
     @Override
     LocalCluster.Options shape() {
-        return super.shape().nodes(4).bucketBytes(2 << 20);
+        return super.shape().nodes(4).bucketBytes(3 << 19);
     }
 
     @Override
     void conduct(Lab lab) {
         Crawl warmUp = lab.loadedCrawl(DATA);
+        lab.runner(warmUp).run(Plan.closed(clientCount, 0, WARM_UP_SECONDS, 0));
+        lab.score.include(warmUp.audit(true));
         lab.awaitRest();
-        Measurement stale;
         try (Clients sleepers = connectAndLearn(lab, images)) {
+            long fellAsleep = System.nanoTime();
             int before = lab.admin.status().buckets();
             lab.cluster.add();
             lab.growTo(before + splits, PATIENCE);
-            lab.runner(warmUp).run(Plan.closed(clientCount, 0, WARM_UP_SECONDS, 0));
-            lab.score.include(warmUp.audit(true));
             lab.awaitRest();
-            lab.score.atLeast("splits slept through", lab.admin.status().buckets() - before, splits);
+            Lab.sleep(IDLE_SECONDS - Lab.secondsSince(fellAsleep));
+            try (Clients current = connectAndLearn(lab, Images.hints)) {
+                Lab.sleep(IDLE_SECONDS);
+                int atWaking = lab.admin.status().buckets();
+                lab.score.atLeast("splits slept through", atWaking - before, splits);
+                List<Statistics> asleep = statistics(sleepers);
+                var crawl = new Crawl(sleepers, DATA);
+                Measurement stale = burst(lab, crawl);
+                scoreRouting(lab, asleep, statistics(sleepers));
+                lab.score.report("splits after they woke", lab.admin.status().buckets() - atWaking);
+                lab.score.include(crawl.audit(true));
+                // Both crowds' connections together could pass the limit on open files.
+                sleepers.close();
 
-            List<Statistics> asleep = statistics(sleepers);
-            var crawl = new Crawl(sleepers, DATA);
-            stale = burst(lab, crawl);
-            score(lab, asleep, statistics(sleepers));
-            lab.score.include(crawl.audit(true));
-        }
-        try (Clients current = connectAndLearn(lab, Images.hints)) {
-            var crawl = new Crawl(current, DATA);
-            Measurement fresh = burst(lab, crawl);
-            lab.score.include(crawl.audit(true));
-            double first = (double) stale.timeline().getFirst().committed();
-            lab.score.report("commits in the first second", first);
-            double share = 100 * first / fresh.timeline().getFirst().committed();
-            String name = "the same, in % of that with current images";
-            if (images == Images.hints) {
-                lab.score.atLeast(name, share, 90);
-            } else {
-                lab.score.report(name, share);
+                crawl = new Crawl(current, DATA);
+                scoreThroughput(lab, stale, burst(lab, crawl));
+                lab.score.include(crawl.audit(true));
             }
-            lab.score.none(
-                    "failed transactions",
-                    stale.total().failed() + fresh.total().failed());
         }
+    }
+
+    private void scoreThroughput(Lab lab, Measurement stale, Measurement current) {
+        double first = stale.slice(0, 1).perSecond();
+        lab.score.report("commits in the first second", first);
+        double share = 100 * first / current.slice(0, 1).perSecond();
+        String name = "the same, in % of that with current images";
+        if (images == Images.hints) {
+            lab.score.atLeast(name, share, 90);
+        } else {
+            lab.score.report(name, share);
+        }
+        lab.score.report("in the first three seconds, %", 100 * stale.perSecond() / current.perSecond());
+        lab.score.none(
+                "failed transactions", stale.total().failed() + current.total().failed());
     }
 
     /** Clients that have worked for a moment, and so have an image, a placement table and connections. */
@@ -105,7 +119,7 @@ public final class StaleClients extends Experiment {
                 .run(Plan.closed(clientCount, 0, BURST_SECONDS, lab.random().nextLong()));
     }
 
-    private void score(Lab lab, List<Statistics> before, List<Statistics> after) {
+    private void scoreRouting(Lab lab, List<Statistics> before, List<Statistics> after) {
         double requests = growth(before, after, Statistics::requests);
         lab.score.report("requests forwarded once, %", 100 * growth(before, after, Statistics::forwardsOne) / requests);
         lab.score.report(

@@ -41,9 +41,7 @@ public record Tally(Histogram micros, long failed, long dropped, long retries, l
 
     /** Whether p99 was within {@code limit}, with nothing failed or dropped. */
     public boolean keeps(Duration limit) {
-        return committed() > 0
-                && failed + dropped == 0
-                && missed(limit) * 100 <= committed();
+        return committed() > 0 && failed + dropped == 0 && missed(limit) * 100 <= committed();
     }
 
     /** The operations that failed, were dropped, or took longer than {@code limit}. */
