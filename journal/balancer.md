@@ -44,6 +44,10 @@ even, here one bucket that has become 8,000 on three of 600 nodes:
 | neighbours only | not in 1,500 s | 274,540 | 26.7 |
 | with whole-bucket jumps | 808 s | 36,472 | 1.05 |
 
+Jumping at the first excess was wasteful, though. When a machine joined 300 nodes and needed 1,600 replicas, it cost 4,940
+copies, against 3,546 with jumps only from 1.5 times the mean. With jumps from 1.2, growth from 3 nodes to 60 took more
+than the twice-the-minimum that its test allows (17,399 copies for 8,550). The threshold is 1.1.
+
 ## What is balanced
 
 A node's load is its bytes plus a small weight for its share of the hash space, so an empty file spreads too. Leaders are

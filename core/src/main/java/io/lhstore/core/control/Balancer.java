@@ -18,6 +18,9 @@ final class Balancer {
     /** Giver and taker must differ by this many times the bucket, or drift in its size could send it back. */
     private static final double MARGIN = 1.25;
 
+    /** Only a node this far above the mean gives whole buckets away, since that takes three copies to shed one. */
+    private static final double CROWDED = 1.1;
+
     private final Plan plan;
     private final Ring ring;
     private final Placer placer;
@@ -45,7 +48,7 @@ final class Balancer {
                 .toList());
         for (Host giver : emptiestFirst.reversed()) {
             if (!giveToNeighbour(giver, mean) && placer.load(giver) > high) {
-                Host far = hungry.poll();
+                Host far = placer.load(giver) > CROWDED * mean ? hungry.poll() : null;
                 if (far == null || !giveAway(giver, far)) {
                     giveToNeighbour(giver, placer.load(giver));
                 }
