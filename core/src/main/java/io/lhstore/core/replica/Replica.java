@@ -1,6 +1,7 @@
 package io.lhstore.core.replica;
 
 import io.lhstore.core.io.RowChange;
+import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.protocol.Groups;
@@ -14,6 +15,7 @@ import io.lhstore.protocol.wire.RaftState;
 import io.lhstore.protocol.wire.Snapshot;
 import io.lhstore.raft.Leader;
 import io.lhstore.raft.Raft;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,7 @@ public final class Replica {
 
     private long bytes;
     private boolean awake;
+    private boolean used;
 
     private @Nullable Leader leader;
     private @Nullable Tenure tenure;
@@ -67,6 +70,15 @@ public final class Replica {
 
     public @Nullable Service service() {
         return service;
+    }
+
+    /** Has the service answer the call, and ticks it often for a while. */
+    public void serve(Call call) {
+        if (!used) {
+            used = true;
+            replicas.tickOften(this);
+        }
+        Objects.requireNonNull(service).serve(call);
     }
 
     /** The range that it holds or is installing, if it is a bucket's. */
@@ -175,6 +187,13 @@ public final class Replica {
     void receive(int from, RaftMessage message) {
         raft.receive(from, message);
         advance();
+    }
+
+    /** Whether it has served anything since the last time of asking. The control group and the oracle never rest. */
+    boolean wasBusy() {
+        boolean busy = used || !Groups.isBucket(group);
+        used = false;
+        return busy;
     }
 
     void tick(boolean heartbeat) {

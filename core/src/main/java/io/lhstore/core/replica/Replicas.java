@@ -18,10 +18,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,10 @@ public final class Replicas {
     private final NavigableMap<Long, Replica> byFirstPosition = new TreeMap<>(Long::compareUnsigned);
     private final Queue<Replica> awake = new ArrayDeque<>();
     private final Queue<Replica> reshaped = new ArrayDeque<>();
+
+    /** Only these are ticked between heartbeats. */
+    private final Set<Replica> busy = new LinkedHashSet<>();
+
     private long routeChanges;
 
     public Replicas(Context context, Machine.Loader loader) {
@@ -109,19 +115,22 @@ public final class Replicas {
 
     /** All groups beat in the same tick, so their heartbeats share one frame for each peer. */
     public void tick() {
-        boolean beat = heartbeat.isDue();
+        sender.tick();
+        if (!heartbeat.isDue()) {
+            busy.forEach(replica -> replica.tick(false));
+            return;
+        }
+        busy.clear();
         for (int i = 0; i < all.size(); i++) {
             Replica replica = all.get(i);
-            replica.tick(beat);
-            if (beat) {
-                mover.follow(replica);
+            if (replica.wasBusy()) {
+                busy.add(replica);
             }
+            replica.tick(true);
+            mover.follow(replica);
         }
-        sender.tick();
-        if (beat) {
-            receiver.tick();
-            limitTails();
-        }
+        receiver.tick();
+        limitTails();
     }
 
     public boolean hasWork() {
@@ -213,6 +222,10 @@ public final class Replicas {
             }
             byFirstPosition.put(range.first(), replica);
         }
+    }
+
+    void tickOften(Replica replica) {
+        busy.add(replica);
     }
 
     void flushSoon(Replica replica) {

@@ -3,7 +3,6 @@ package io.lhstore.core.routing;
 import io.lhstore.core.oracle.Relay;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
-import io.lhstore.core.replica.Service;
 import io.lhstore.core.routing.RoutedCall.Source;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
@@ -177,10 +176,9 @@ public final class Router {
         call.via = replica;
         if (replica != null) {
             call.viaEpoch = replica.epoch();
-            Service service = replica.service();
-            if (service != null) {
+            if (replica.service() != null) {
                 if (admission.hasRoomFor(call)) {
-                    service.serve(call);
+                    replica.serve(call);
                 }
                 return;
             }
