@@ -85,7 +85,7 @@ public final class Admin {
     /** Waits until the timeout at most, and then throws an {@link UnavailableException} that says what is wrong. */
     public Status awaitHealthy() {
         return cluster.patiently(() -> {
-            Status status = Diagnosis.of(cluster.survey(Cluster.BRIEF));
+            Status status = status();
             if (!status.healthy()) {
                 throw new UnavailableException("not healthy: " + String.join(" ", status.problems()));
             }
@@ -96,12 +96,12 @@ public final class Admin {
     /** Asks every node, so it works without any quorum. */
     public Status status() {
         Status status = Diagnosis.of(cluster.survey(Cluster.BRIEF));
-        if (status.healthy() || !status.nodes().stream().allMatch(Status.Node::up)) {
+        if (status.leaderless() == 0) {
             return status;
         }
-        // The nodes answer at different moments, so a leader that is handing over can be missed by both.
+        // A leader that is handing over can be missed by both nodes. And only a full list shows a missing replica.
         Cluster.pause(SECOND_LOOK_MILLIS);
-        return Diagnosis.of(cluster.survey(Cluster.BRIEF));
+        return Diagnosis.of(cluster.survey(Cluster.FULL));
     }
 
     /** The whole placement table, as one node has it. */
@@ -172,12 +172,25 @@ public final class Admin {
 
     private void changeState(int id, Member.State state, AdminRequest.Builder request) {
         cluster.patiently(() -> {
-            if (member(cluster.layout(), id).getState() != state) {
-                order(null, request);
-                throw new UnavailableException("the control group has not yet recorded the change to node " + id);
+            Member member = member(cluster.layout(), id);
+            if (member.getState() == state) {
+                return state;
             }
-            return state;
+            try {
+                order(null, request);
+            } catch (RefusedException e) {
+                // A node that has just stopped counts as alive for a few seconds more.
+                throw isNewlySilent(member) ? new UnavailableException(String.valueOf(e.getMessage())) : e;
+            }
+            throw new UnavailableException("the control group has not yet recorded the change to node " + id);
         });
+    }
+
+    private boolean isNewlySilent(Member member) {
+        return (member.getState() == Member.State.UP || member.getState() == Member.State.DRAINING)
+                && cluster.inspect(List.of(member.getAddress()), Cluster.BRIEF)
+                        .infos()
+                        .isEmpty();
     }
 
     /** Declares that the node's disk is current. If it is in fact an old copy, commits may be lost. Needs no quorum. */

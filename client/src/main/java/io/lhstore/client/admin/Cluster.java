@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** Questions to particular nodes. None of them needs a quorum. */
 final class Cluster {
     static final Request.Inspect BRIEF = Request.Inspect.getDefaultInstance();
+    static final Request.Inspect FULL =
+            Request.Inspect.newBuilder().setAllReplicas(true).build();
 
     private static final int INSPECT_MILLIS = 3000;
     private static final int POLL_MILLIS = 50;
@@ -104,7 +106,7 @@ final class Cluster {
     Survey survey(Request.Inspect inspect) {
         Layout layout = layout();
         List<Member> members = Survey.members(layout);
-        Survey survey = new Survey(layout, inspect(addresses(members), inspect));
+        Survey survey = new Survey(layout, inspect, inspect(addresses(members), inspect));
         NodeInfo newest = survey.infos().stream()
                 .max(Comparator.comparingLong(NodeInfo::getTableVersion))
                 .orElse(NodeInfo.getDefaultInstance());
@@ -119,7 +121,7 @@ final class Cluster {
                 .toList();
         Answers answers = inspect(again, inspect);
         answers.failures.putAll(silent);
-        return new Survey(layout, answers);
+        return new Survey(layout, inspect, answers);
     }
 
     static List<String> addresses(List<Member> members) {

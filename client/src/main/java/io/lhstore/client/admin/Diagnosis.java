@@ -24,7 +24,7 @@ final class Diagnosis {
     private final Survey survey;
     private final Layout layout;
     private final Map<Integer, Integer> leaders = new HashMap<>();
-    private final Map<ReplicaOf, NodeInfo.Replica> troubled = new HashMap<>();
+    private final Map<ReplicaOf, NodeInfo.Replica> reported = new HashMap<>();
     private final Map<Integer, Integer> placedBuckets = new HashMap<>();
     private final Map<String, List<Integer>> outages = new LinkedHashMap<>();
     private final Map<String, List<Integer>> weaknesses = new LinkedHashMap<>();
@@ -48,7 +48,7 @@ final class Diagnosis {
         for (NodeInfo info : survey.infos()) {
             int id = info.getMember().getId();
             info.getLeadsList().forEach(group -> leaders.put(group, id));
-            info.getReplicasList().forEach(replica -> troubled.put(new ReplicaOf(replica.getGroup(), id), replica));
+            info.getReplicasList().forEach(replica -> reported.put(new ReplicaOf(replica.getGroup(), id), replica));
             info.getCountersMap().forEach((name, count) -> counters.merge(name, count, Long::sum));
             locks += info.getLockCount();
         }
@@ -87,7 +87,7 @@ final class Diagnosis {
         int group = placement.getGroup();
         int leader = leaders.getOrDefault(group, 0);
         NodeInfo.Replica led =
-                troubled.getOrDefault(new ReplicaOf(group, leader), NodeInfo.Replica.getDefaultInstance());
+                reported.getOrDefault(new ReplicaOf(group, leader), NodeInfo.Replica.getDefaultInstance());
         // In the middle of a move, the leader knows the voters before the table does.
         List<Integer> voters =
                 led.hasConfiguration() ? led.getConfiguration().getVotersList() : placement.getReplicasList();
@@ -112,7 +112,7 @@ final class Diagnosis {
         }
         if (leader == 0) {
             leaderless++;
-            note(outages, whyNoLeader(voters.size(), down, unproven), group);
+            note(outages, whyNoLeader(group, voters, down, unproven), group);
         } else if (!behind.isEmpty()) {
             note(weaknesses, "catching up on " + nodes(behind) + ". This needs no action.", group);
         } else if (tooFew) {
@@ -121,26 +121,36 @@ final class Diagnosis {
     }
 
     private boolean isUnproven(int group, int node) {
-        NodeInfo.Replica replica = troubled.get(new ReplicaOf(group, node));
+        NodeInfo.Replica replica = reported.get(new ReplicaOf(group, node));
         return replica != null && !replica.getProven();
     }
 
-    private static String whyNoLeader(int voters, List<Integer> down, List<Integer> unproven) {
-        int majority = voters / 2 + 1;
-        int up = voters - down.size();
+    /** It is up, and has nothing of the group: its disk was replaced. */
+    private boolean isBlank(int group, int node) {
+        return survey.info(node) != null
+                && survey.asked().getAllReplicas()
+                && !reported.containsKey(new ReplicaOf(group, node));
+    }
+
+    private String whyNoLeader(int group, List<Integer> voters, List<Integer> down, List<Integer> unproven) {
+        int majority = voters.size() / 2 + 1;
+        int up = voters.size() - down.size();
         if (up < majority) {
             return "unavailable, with a majority of the replicas down. Start " + nodes(down) + ".";
         }
-        if (up == majority && !down.isEmpty() && !unproven.isEmpty()) {
-            return "waiting under the restart rule. " + nodes(unproven) + " restarted while " + nodes(down)
-                    + " was down, and a restarted disk could be an old copy. Start " + nodes(down)
-                    + "; or, only if the restarted disk is surely current, run "
-                    + unproven.stream()
-                            .map(id -> "`lhstore node trust " + id + "`")
-                            .collect(Collectors.joining(" and "))
-                    + ".";
+        List<Integer> blank = voters.stream().filter(id -> isBlank(group, id)).toList();
+        if (up > majority || down.isEmpty() || (blank.isEmpty() && unproven.isEmpty())) {
+            return "electing a leader. If this lasts, check the disks and the network between the nodes.";
         }
-        return "electing a leader. If this lasts, check the disks and the network between the nodes.";
+        if (!blank.isEmpty()) {
+            return "waiting under the restart rule: " + nodes(blank) + " came back empty, so " + nodes(down)
+                    + " may have the only copy of some commits. Start " + nodes(down) + ", and keep that disk.";
+        }
+        return "waiting under the restart rule: " + nodes(unproven) + " restarted without " + nodes(down)
+                + ", and a restarted disk could be an old copy. Start " + nodes(down)
+                + "; or, only if the restarted disk is surely current, run "
+                + unproven.stream().map(id -> "`lhstore node trust " + id + "`").collect(Collectors.joining(" and "))
+                + ".";
     }
 
     private Status.Node node(Member member) {
@@ -167,6 +177,8 @@ final class Diagnosis {
             problems.add(name + " has a full disk and refuses writes. Free some space or add a node.");
         } else if (!node.up() && survey.answers().infos().containsKey(node.address())) {
             problems.add(name + " answers, but not as a member. If it has an empty disk, check its --join addresses.");
+        } else if (!node.up() && leaderless > 0) {
+            problems.add(name + " is down. Start it. Do not remove it while a group has no leader.");
         } else if (!node.up()) {
             problems.add(name + " is down. Start it, or give it up with `lhstore node remove " + node.id() + "`."
                     + (node.replicas() > 0 ? " Its replicas are rebuilt on other nodes, if there are enough." : ""));

@@ -5,13 +5,14 @@ import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Placement;
+import io.lhstore.protocol.wire.Request;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A placement table, and what its members said about themselves at about the same time. */
-record Survey(Layout layout, Cluster.Answers answers) {
+record Survey(Layout layout, Request.Inspect asked, Cluster.Answers answers) {
     /** Without the removed ones. */
     static List<Member> members(Layout layout) {
         return layout.members().stream()

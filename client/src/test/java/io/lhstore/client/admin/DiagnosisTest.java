@@ -42,7 +42,7 @@ class DiagnosisTest {
     private Status status() {
         Map<String, NodeInfo> infos = new HashMap<>();
         nodes.forEach((id, info) -> infos.put("n" + id, info.build()));
-        return Diagnosis.of(new Survey(layout, new Cluster.Answers(infos, Map.of())));
+        return Diagnosis.of(new Survey(layout, Cluster.FULL, new Cluster.Answers(infos, Map.of())));
     }
 
     @Test
@@ -71,8 +71,18 @@ class DiagnosisTest {
     void theRestartRulesWaitIsNamedWithBothWaysOut() {
         nodes.remove(3);
         nodes.get(4).addReplicas(NodeInfo.Replica.newBuilder().setProven(false));
+        nodes.get(5).addReplicas(NodeInfo.Replica.newBuilder().setProven(true));
         assertThat(status().leaderless()).isEqualTo(1);
         assertThat(status().problems().get(0)).contains("bucket 0", "restart rule", "Start node 3", "node trust 4");
+    }
+
+    @Test
+    void anEmptyDiskBesideADownNodeIsAdvisedNeitherTrustNorRemoval() {
+        nodes.remove(3);
+        nodes.get(5).addReplicas(NodeInfo.Replica.newBuilder().setProven(true));
+        assertThat(String.join("\n", status().problems()))
+                .contains("restart rule", "node 4 came back empty", "Start node 3")
+                .doesNotContain("node trust", "node remove");
     }
 
     @Test
