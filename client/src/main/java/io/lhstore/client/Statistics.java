@@ -26,4 +26,21 @@ public record Statistics(
         long adjustments,
         long retries,
         long conflicts,
-        long turns) {}
+        long turns) {
+
+    /** The counts of both, with the larger image. */
+    public Statistics plus(Statistics other) {
+        return new Statistics(
+                Math.max(image, other.image),
+                requests + other.requests,
+                frames + other.frames,
+                forwardsOne + other.forwardsOne,
+                forwardsTwo + other.forwardsTwo,
+                Math.max(maxForwards, other.maxForwards),
+                refusedThird + other.refusedThird,
+                adjustments + other.adjustments,
+                retries + other.retries,
+                conflicts + other.conflicts,
+                turns + other.turns);
+    }
+}

@@ -2,7 +2,7 @@ package io.lhstore.client;
 
 import io.lhstore.client.admin.Admin;
 import io.lhstore.client.driver.BlockingTransaction;
-import io.lhstore.client.driver.Driver;
+import io.lhstore.client.driver.Lanes;
 import io.lhstore.client.driver.Threads;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Options;
@@ -31,11 +31,11 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class Store implements AutoCloseable {
-    private final Driver driver;
+    private final Lanes lanes;
     private final Executor executor;
 
-    private Store(Driver driver, Executor executor) {
-        this.driver = driver;
+    private Store(Lanes lanes, Executor executor) {
+        this.lanes = lanes;
         this.executor = executor;
     }
 
@@ -60,7 +60,7 @@ public final class Store implements AutoCloseable {
      * @return what the function returned in the run that committed
      */
     public <T extends @Nullable Object> T transact(Function<? super Transaction, ? extends T> function) {
-        return BlockingTransaction.transact(driver, function);
+        return BlockingTransaction.transact(lanes.next(), function);
     }
 
     /** Runs {@link #transact} on the store's {@linkplain Builder#executor executor}. */
@@ -71,7 +71,7 @@ public final class Store implements AutoCloseable {
 
     /** A transaction on the newest snapshot, for a caller that commits it and handles conflicts itself. */
     public Transaction begin() {
-        return BlockingTransaction.begin(driver);
+        return BlockingTransaction.begin(lanes.next());
     }
 
     /** The newest snapshot: it holds every commit that was acknowledged before this call. */
@@ -85,7 +85,7 @@ public final class Store implements AutoCloseable {
      * @throws IllegalArgumentException if the timestamp is in the future
      */
     public Snapshot snapshotAt(long timestamp) {
-        return BlockingTransaction.at(driver, timestamp);
+        return BlockingTransaction.at(lanes.next(), timestamp);
     }
 
     /**
@@ -95,33 +95,33 @@ public final class Store implements AutoCloseable {
      * @throws SnapshotTooOldException if it is past the retention time, and its record has been cleaned up
      */
     public Outcome outcome(String handle) {
-        return driver.await(engine -> engine.outcome(handle));
+        return lanes.next().await(engine -> engine.outcome(handle));
     }
 
     /** A timestamp above all that the cluster had issued before this call. */
     public long timestamp() {
-        return driver.await(Engine::timestamp);
+        return lanes.next().await(Engine::timestamp);
     }
 
     /** {@link #timestamp}, without blocking. Dependent stages run on a network thread, and must not block. */
     public CompletableFuture<Long> timestampAsync() {
-        return driver.submit(Engine::timestamp);
+        return lanes.next().submit(Engine::timestamp);
     }
 
     /** Also works once the store is closed. */
     public Statistics statistics() {
-        return driver.statistics();
+        return lanes.statistics();
     }
 
     /** Administration, over this store's connections. */
     public Admin admin() {
-        return new Admin(driver);
+        return new Admin(lanes.first());
     }
 
     /** Fails the calls in progress, except commits that are being decided, and waits until their locks are cleared. */
     @Override
     public void close() {
-        driver.close();
+        lanes.close();
     }
 
     /** The settings of a store. */
@@ -193,7 +193,7 @@ public final class Store implements AutoCloseable {
 
         public Store connect() {
             Options options = new Options(timeoutMillis, hints, frozenImage, turns, maxTransactions);
-            return new Store(new Driver(addresses, tls, options), executor);
+            return new Store(new Lanes(addresses, tls, options), executor);
         }
     }
 }

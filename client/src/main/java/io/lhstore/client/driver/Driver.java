@@ -15,26 +15,35 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Gives an engine its thread and its clock. Any thread queues events; a step runs all of them and flushes once. */
+/** Gives an engine its thread and its clock. Any thread queues events; a step runs all of them.
+ *
+ * <p>A frame costs a node far more than a request does, so a busy engine flushes only at intervals, which grow with its
+ * load. An engine with few calls in progress flushes at once. */
 public final class Driver {
     private static final int EVENTS_PER_STEP = 4096;
+    private static final int UNPACED_CALLS = 16;
+    private static final long GAP_NANOS_PER_CALL = 5_000;
+    private static final long LONGEST_GAP_NANOS = 500_000;
 
     private final EventLoop loop = Threads.LOOPS.next();
     private final long origin = System.nanoTime();
     private final Queue<Consumer<Engine>> events = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean stepQueued = new AtomicBoolean();
+    private final AtomicLong busyNanos = new AtomicLong();
     private final List<String> addresses;
     private final Options options;
     private final Engine engine;
     private volatile boolean closed;
     private @Nullable ScheduledFuture<?> alarm;
+    private long flushedAt;
     private long alarmAt = Long.MAX_VALUE;
 
-    public Driver(List<Address> addresses, @Nullable Tls tls, Options options) {
+    Driver(List<Address> addresses, @Nullable Tls tls, Options options) {
         this.addresses = addresses.stream().map(Address::toString).toList();
         this.options = options;
         this.engine = new Engine(
@@ -102,13 +111,18 @@ public final class Driver {
         }
     }
 
-    public Statistics statistics() {
+    Statistics statistics() {
         return join(submitAnyway(engine -> CompletableFuture.completedFuture(engine.statistics())));
     }
 
-    public void close() {
+    /** The time spent in steps so far. */
+    long busyNanos() {
+        return busyNanos.get();
+    }
+
+    CompletableFuture<Void> close() {
         closed = true;
-        join(submitAnyway(Engine::close));
+        return submitAnyway(Engine::close);
     }
 
     void post(Consumer<Engine> event) {
@@ -123,15 +137,24 @@ public final class Driver {
     }
 
     private void step() {
+        long began = nanos();
         try {
-            engine.tick(now());
+            engine.tick(TimeUnit.NANOSECONDS.toMillis(began));
             Consumer<Engine> event;
             for (int i = 0; i < EVENTS_PER_STEP && (event = events.poll()) != null; i++) {
                 event.accept(engine);
             }
-            engine.flush();
+            long gap = Math.min(LONGEST_GAP_NANOS, Math.max(0, engine.load() - UNPACED_CALLS) * GAP_NANOS_PER_CALL);
+            if (began - flushedAt >= gap) {
+                flushedAt = began;
+                engine.flush();
+            } else {
+                setAlarm(flushedAt + gap);
+            }
         } finally {
-            setAlarm();
+            // The conversion saturates, so "never" stays never.
+            setAlarm(TimeUnit.MILLISECONDS.toNanos(engine.nextTick()));
+            busyNanos.addAndGet(nanos() - began);
             stepQueued.set(false);
             if (!events.isEmpty()) {
                 queueStep();
@@ -139,8 +162,7 @@ public final class Driver {
         }
     }
 
-    private void setAlarm() {
-        long next = engine.nextTick();
+    private void setAlarm(long next) {
         if (next >= alarmAt) {
             return;
         }
@@ -148,7 +170,7 @@ public final class Driver {
             alarm.cancel(false);
         }
         alarmAt = next;
-        alarm = loop.schedule(this::ring, next - now(), TimeUnit.MILLISECONDS);
+        alarm = loop.schedule(this::ring, next - nanos(), TimeUnit.NANOSECONDS);
     }
 
     private void ring() {
@@ -157,7 +179,7 @@ public final class Driver {
         queueStep();
     }
 
-    private long now() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - origin);
+    private long nanos() {
+        return System.nanoTime() - origin;
     }
 }

@@ -16,8 +16,8 @@ public final class Threads {
     /** For functions that block. */
     public static final Executor BLOCKING = Runtime.version().feature() >= 21 ? virtualThreads() : pool();
 
-    static final EventLoopGroup LOOPS =
-            Transport.newLoops(Math.min(8, Runtime.getRuntime().availableProcessors()), "lhstore-client");
+    static final int LOOP_COUNT = Math.min(8, Runtime.getRuntime().availableProcessors());
+    static final EventLoopGroup LOOPS = Transport.newLoops(LOOP_COUNT, "lhstore-client");
 
     private Threads() {}
 

@@ -16,7 +16,7 @@ final class Admission {
     private record Waiter(CompletableFuture<Void> admitted, long deadline) {}
 
     private final Timers timers;
-    private final int limit;
+    private int limit;
     private final Timers.Chore expiry;
     private final Queue<Waiter> queue = new ArrayDeque<>();
     private int inProgress;
@@ -40,6 +40,10 @@ final class Admission {
         queue.add(waiter);
         expiry.wake();
         return waiter.admitted;
+    }
+
+    void limit(int newLimit) {
+        limit = newLimit;
     }
 
     void leave() {

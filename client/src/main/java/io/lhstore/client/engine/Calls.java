@@ -75,6 +75,10 @@ final class Calls {
         send(call, router.choose(call));
     }
 
+    int pending() {
+        return pending.size();
+    }
+
     /** Sends a request once and asks for no answer. */
     void post(Request.Builder request, boolean urgent) {
         Call call = new Call(request, timers.now() + GOODBYE_MILLIS, response -> {}, failure -> {});

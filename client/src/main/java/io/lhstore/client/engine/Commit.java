@@ -88,6 +88,7 @@ final class Commit {
         Batch prewrites = new Batch(engine.calls, keys, deadline, this::prewrite, this::judgePrewrite);
         engine.renewals.start(this);
         prewrites.run().whenComplete((locked, failure) -> {
+            turns.hurryIfHeld();
             if (failure != null) {
                 abort(prewrites.sent(), failure);
             } else if (death == Stage.SOME_LOCKS || death == Stage.ALL_LOCKS) {
@@ -134,6 +135,7 @@ final class Commit {
     }
 
     private void decide(Long timestamp, @Nullable Throwable failure) {
+        turns.hurryIfHeld();
         if (failure != null) {
             abort(writes.size(), failure);
             return;

@@ -28,6 +28,7 @@ public final class Engine {
     final Oracle oracle;
     final Renewals renewals;
     final Admission admission;
+    boolean hurried;
     private final Peers peers;
     private final Router router;
 
@@ -64,9 +65,22 @@ public final class Engine {
 
     /** Sends what has gathered: as a rule one frame for each node. */
     public void flush() {
+        hurried = false;
         admission.admit();
         oracle.flush();
         calls.flush();
+    }
+
+    /**
+     * How many calls are waiting for answers, by which a driver may judge how long to let requests gather before a
+     * flush. It is 0 while the holder of a turn has something to send, since a whole queue waits for that.
+     */
+    public int load() {
+        return hurried ? 0 : calls.pending();
+    }
+
+    public void limitTransactions(int maxTransactions) {
+        admission.limit(maxTransactions);
     }
 
     /** A snapshot or a transaction. This only allocates, so any thread may call it. */

@@ -38,9 +38,9 @@ final class Turns {
         return wanted.size() < MOST_KEYS && wanted.add(key);
     }
 
-    /** The turns that this attempt holds, in key order. */
-    List<ByteString> held() {
-        return held;
+    /** Call this with each step of the transaction. */
+    void hurryIfHeld() {
+        engine.hurried |= !held.isEmpty();
     }
 
     /** What a prewrite of this key shows. */
@@ -55,6 +55,7 @@ final class Turns {
                     .thenAccept(granted -> {
                         engine.tally.turns++;
                         held.add(key);
+                        hurryIfHeld();
                     });
         }
         return all;
@@ -73,6 +74,7 @@ final class Turns {
 
     /** A commit ends its turns by itself. */
     void used() {
+        engine.hurried |= held.size() > 1;
         held.clear();
     }
 
@@ -82,6 +84,7 @@ final class Turns {
     }
 
     private void release(ByteString key) {
+        engine.hurried = true;
         engine.calls.post(request(key, true), true);
     }
 

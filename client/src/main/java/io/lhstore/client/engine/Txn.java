@@ -46,6 +46,7 @@ public final class Txn {
     }
 
     private CompletableFuture<Long> start(long deadline) {
+        turns.hurryIfHeld();
         if (start == null) {
             CompletableFuture<Long> timestamp = attempts == null
                     ? engine.oracle.timestamp(deadline)
@@ -60,6 +61,7 @@ public final class Txn {
     }
 
     private long hold(long timestamp) {
+        turns.hurryIfHeld();
         if (!closed) {
             engine.oracle.hold(this, timestamp);
         }

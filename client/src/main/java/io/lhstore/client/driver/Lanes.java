@@ -1,0 +1,89 @@
+package io.lhstore.client.driver;
+
+import io.lhstore.client.Statistics;
+import io.lhstore.client.engine.Options;
+import io.lhstore.client.net.Address;
+import io.lhstore.client.net.Tls;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store's engines. One engine sends the fewest frames, so the others are used only while its thread can't keep up. A
+ * transaction stays in the lane where it began.
+ */
+public final class Lanes {
+    private static final int MOST = Math.min(4, Threads.LOOP_COUNT);
+    private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    /** The share of its time that a lane's thread is at work, above which another lane opens. */
+    private static final double BUSY = 0.65;
+    /** A lane is given up if the others would be less busy than this. */
+    private static final double EASY = 0.4;
+
+    private final List<Address> addresses;
+    private final @Nullable Tls tls;
+    private final Options options;
+    private volatile List<Driver> all;
+    private volatile int inUse = 1;
+    private volatile long reviewedAt = System.nanoTime();
+    private long busyNanos;
+    private boolean closed;
+
+    public Lanes(List<Address> addresses, @Nullable Tls tls, Options options) {
+        this.addresses = addresses;
+        this.tls = tls;
+        this.options = options;
+        this.all = List.of(new Driver(addresses, tls, options));
+    }
+
+    public Driver first() {
+        return all.get(0);
+    }
+
+    /** The lane for a new transaction. */
+    public Driver next() {
+        if (System.nanoTime() - reviewedAt >= REVIEW_NANOS) {
+            review();
+        }
+        int lanes = inUse;
+        return all.get(lanes == 1 ? 0 : ThreadLocalRandom.current().nextInt(lanes));
+    }
+
+    private synchronized void review() {
+        long elapsed = System.nanoTime() - reviewedAt;
+        if (elapsed < REVIEW_NANOS || closed) {
+            return;
+        }
+        reviewedAt += elapsed;
+        long busyBefore = busyNanos;
+        busyNanos = all.stream().mapToLong(Driver::busyNanos).sum();
+        double threads = (double) (busyNanos - busyBefore) / elapsed;
+        if (threads > BUSY * inUse && inUse < Math.min(MOST, options.maxTransactions())) {
+            use(inUse + 1);
+        } else if (threads < EASY * (inUse - 1)) {
+            use(inUse - 1);
+        }
+    }
+
+    private void use(int lanes) {
+        if (all.size() < lanes) {
+            all = Stream.concat(all.stream(), Stream.of(new Driver(addresses, tls, options)))
+                    .toList();
+        }
+        all.forEach(lane -> lane.post(engine -> engine.limitTransactions(options.maxTransactions() / lanes)));
+        inUse = lanes;
+    }
+
+    public Statistics statistics() {
+        return all.stream().map(Driver::statistics).reduce(Statistics::plus).orElseThrow();
+    }
+
+    public void close() {
+        synchronized (this) {
+            closed = true;
+        }
+        all.stream().map(Driver::close).toList().forEach(Driver::join);
+    }
+}
