@@ -15,7 +15,7 @@ public enum Setting {
     /** The primary is asked about a lock that has been in somebody's way at this age. */
     LOCK_PATIENCE_MILLIS(100),
     /** A turn whose holder has not locked the key by then passes on. */
-    TURN_MILLIS(100),
+    TURN_MILLIS(1000),
     /** A request that has waited this long is sent back for a retry. */
     WAIT_MILLIS(1000),
     /** How far ahead of use the oracle commits its ceiling. */

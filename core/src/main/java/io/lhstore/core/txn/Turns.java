@@ -56,9 +56,12 @@ final class Turns {
         grant(cell, queue);
     }
 
-    /** Whether a prewrite with this ticket, or 0 for none, must give way. */
+    /**
+     * Whether a prewrite with this ticket, or 0 for none, must give way. An expired turn still counts: if it didn't,
+     * transactions that all outlast their turns would refuse each other for ever.
+     */
     static boolean excludes(Cell cell, long ticket) {
-        return cell.turns != null && cell.turns.holder != 0 && cell.turns.holder != ticket;
+        return cell.turns != null && cell.turns.holder != 0 && ticket == 0;
     }
 
     static boolean isContended(Cell cell) {

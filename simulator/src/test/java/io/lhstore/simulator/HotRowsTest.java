@@ -1,0 +1,94 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.MILLI;
+import static io.lhstore.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.client.engine.Options;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Many workers update the same rows over and over. Times are simulated, so they are the same on every machine. */
+class HotRowsTest extends Script {
+    private static final String A = "a/";
+    private static final String B = "b/";
+
+    private final List<CompletableFuture<?>> loops = new ArrayList<>();
+    private long end;
+
+    @Test
+    void turnsCommitMoreThanBackOffWithAFarShorterLongestWait() {
+        start(3, 2);
+        LongSummaryStatistics turns = contend(Options.DEFAULT, "turns/");
+        LongSummaryStatistics backOff = contend(new Options(30_000, true, false, false, 4096), "back-off/");
+        System.out.println("turns, microseconds: " + turns + "\nback-off, microseconds: " + backOff);
+        assertThat(turns.getCount()).isGreaterThan(backOff.getCount() * 9 / 10);
+        assertThat(turns.getMax()).isLessThan(backOff.getMax() / 4);
+    }
+
+    private LongSummaryStatistics contend(Options options, String row) {
+        end = world.now() + 3 * SECOND;
+        LongSummaryStatistics waits = increment(64, options, 0, row);
+        finish();
+        return waits;
+    }
+
+    @Test
+    void aTransactionWithTwoHotKeysDoesNotStarve() {
+        start(3, 2);
+        end = world.now() + 2 * SECOND;
+        increment(16, Options.DEFAULT, 0, A);
+        increment(16, Options.DEFAULT, 0, B);
+        LongSummaryStatistics both = increment(4, Options.DEFAULT, 0, A, B);
+        finish();
+        assertThat(both.getMax()).isLessThan(500 * MILLI);
+    }
+
+    @Test
+    void aSlowFunctionDoesNotStarveAmongFastOnes() {
+        start(3, 2);
+        end = world.now() + 4 * SECOND;
+        increment(4, Options.DEFAULT, 0, A);
+        LongSummaryStatistics slow = increment(1, Options.DEFAULT, 500 * MILLI, A);
+        finish();
+        assertThat(slow.getMax()).isLessThan(1500 * MILLI);
+    }
+
+    @Test
+    void functionsThatOutlastTheirTurnsStillAllCommit() {
+        start(3, 2);
+        end = world.now() + SECOND;
+        LongSummaryStatistics slow = increment(6, Options.DEFAULT, 1500 * MILLI, A);
+        finish();
+        assertThat(slow.getCount()).isEqualTo(6);
+    }
+
+    private void finish() {
+        loops.forEach(this::await);
+    }
+
+    /** Starts the workers, and returns what will hold each commit's wait. */
+    private LongSummaryStatistics increment(int workers, Options options, long think, String... keys) {
+        LongSummaryStatistics waits = new LongSummaryStatistics();
+        for (int i = 0; i < workers; i++) {
+            Client client = client(options);
+            loops.add(on(client, () -> repeat(client, waits, think, List.of(keys))));
+        }
+        return waits;
+    }
+
+    private CompletableFuture<Void> repeat(Client client, LongSummaryStatistics waits, long think, List<String> keys) {
+        long began = world.now();
+        Programs.Program program = (self, txn) -> txn.get(keys)
+                .thenAccept(values -> keys.forEach(key ->
+                        txn.write(key, String.valueOf(Long.parseLong(values.getOrDefault(key, "0")) + 1))))
+                .thenCompose(written -> think == 0 ? CompletableFuture.completedFuture(null) : client.sleep(think));
+        return new Worker(client, false).transact(program, true).thenCompose(commit -> {
+            waits.accept(world.now() - began);
+            return world.now() < end ? repeat(client, waits, think, keys) : CompletableFuture.completedFuture(null);
+        });
+    }
+}
