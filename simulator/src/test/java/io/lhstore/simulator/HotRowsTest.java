@@ -5,6 +5,8 @@ import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.client.engine.Options;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -25,7 +27,7 @@ class HotRowsTest extends Script {
         LongSummaryStatistics turns = contend(Options.DEFAULT, "turns/");
         LongSummaryStatistics backOff = contend(new Options(30_000, true, false, false, 4096), "back-off/");
         System.out.println("turns, microseconds: " + turns + "\nback-off, microseconds: " + backOff);
-        assertThat(turns.getCount()).isGreaterThan(backOff.getCount() * 9 / 10);
+        assertThat(turns.getCount()).isGreaterThan(backOff.getCount());
         assertThat(turns.getMax()).isLessThan(backOff.getMax() / 4);
     }
 
@@ -34,6 +36,43 @@ class HotRowsTest extends Script {
         LongSummaryStatistics waits = increment(64, options, 0, row);
         finish();
         return waits;
+    }
+
+    @Test
+    void aSpareTimestampGoesOnlyToAWaiterThatCameBeforeTheLockAndOnlyOnce() {
+        start(3, 1);
+        assertThat(handOver(A, true)).isEqualTo(List.of(true, false));
+        assertThat(handOver(B, false)).isEqualTo(List.of(false, false));
+    }
+
+    /** Whether each of two waiters was given a start, as the holder commits and the first of them releases. */
+    private List<Boolean> handOver(String key, boolean queueBeforeLock) {
+        long start = timestamp();
+        send(turn(key, start, false));
+        if (!queueBeforeLock) {
+            send(lockWithTurn(key, start));
+        }
+        CompletableFuture<Response> first = ask(leader(0), turn(key, start + 1, false));
+        CompletableFuture<Response> second = ask(leader(0), turn(key, start + 2, false));
+        world.run(5 * MILLI);
+        send(lockWithTurn(key, start));
+        Request.Builder commit = commit(key, start, timestamp());
+        commit.getCommitBuilder().setSpare(timestamp());
+        send(commit);
+        boolean firstGotOne = await(first).getTimestamp() != 0;
+        send(commit);
+        send(turn(key, start + 1, true));
+        return List.of(firstGotOne, await(second).getTimestamp() != 0);
+    }
+
+    private static Request.Builder turn(String key, long ticket, boolean release) {
+        return request(key, ticket).setTurn(Request.Turn.newBuilder().setRelease(release));
+    }
+
+    private static Request.Builder lockWithTurn(String key, long start) {
+        Request.Builder prewrite = prewrite(key, start, key, "value");
+        prewrite.getPrewriteBuilder().setTurn(start);
+        return prewrite;
     }
 
     @Test

@@ -48,14 +48,17 @@ final class Attempts {
         } else {
             engine.timers.after(engine.backoff.millis(counted), () -> rested.complete(null));
         }
-        return rested.thenCompose(ready -> turns.acquire(deadline)).handle((granted, refusal) -> {
+        return rested.thenCompose(ready -> turns.acquire(deadline)).handle((start, refusal) -> {
             if (refusal != null) {
                 end();
                 throw new CompletionException(new ConflictException(failure.getMessage() + "; waiting to try again: "
                         + Engine.cause(refusal).getMessage()));
             }
             Txn next = new Txn(engine, this);
-            // Others are waiting, so the timestamp is fetched while the caller's thread wakes up.
+            if (start != 0) {
+                next.startAt(start);
+            }
+            // Others are waiting, so a missing start is fetched while the caller's thread wakes up.
             var unused = next.start();
             return next;
         });

@@ -96,17 +96,16 @@ final class Commit {
             } else if (mishap.stall() != null) {
                 mishap.stall().get().thenAccept(this::resume);
             } else {
-                engine.oracle.timestamp(deadline).whenComplete(this::decide);
+                takeTimestamp();
             }
         });
         return result;
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored")
     private void resume(boolean proceed) {
         deadline = engine.deadline();
         if (proceed) {
-            engine.oracle.timestamp(deadline).whenComplete(this::decide);
+            takeTimestamp();
         } else {
             abort(writes.size(), new ConflictException("rolled back by its owner"));
         }
@@ -134,19 +133,31 @@ final class Commit {
         return new ConflictException("conflict with another transaction on " + Key.decode(key));
     }
 
-    private void decide(Long timestamp, @Nullable Throwable failure) {
+    /** The holder of a turn takes a second one, which the primary's leader hands to the next holder as its start. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void takeTimestamp() {
+        CompletableFuture<Request.Commit.Builder> commit =
+                engine.oracle.timestamp(deadline).thenApply(Request.Commit.newBuilder()::setCommit);
+        if (turns.ticketFor(key(0)) != 0) {
+            commit = commit.thenCombine(
+                    engine.oracle.timestamp(deadline),
+                    (decision, spare) -> spare > decision.getCommit() ? decision.setSpare(spare) : decision);
+        }
+        commit.whenComplete(this::decide);
+    }
+
+    private void decide(Request.Commit.Builder decision, @Nullable Throwable failure) {
         turns.hurryIfHeld();
         if (failure != null) {
             abort(writes.size(), failure);
             return;
         }
         engine.calls.start(
-                Engine.request(key(0), start)
-                        .setCommit(Request.Commit.newBuilder().setCommit(timestamp)),
+                Engine.request(key(0), start).setCommit(decision),
                 deadline,
                 response -> {
                     switch (response.getCode()) {
-                        case OK -> committed(timestamp);
+                        case OK -> committed(decision.getCommit());
                         case ROLLED_BACK ->
                             abort(writes.size(), new ConflictException("rolled back: its locks had expired"));
                         default -> unknown(Engine.failure(response));

@@ -3,6 +3,7 @@ package io.lhstore.client.engine;
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -48,14 +49,16 @@ final class Turns {
         return held.contains(key) ? ticket : 0;
     }
 
-    CompletableFuture<Void> acquire(long deadline) {
-        CompletableFuture<Void> all = CompletableFuture.completedFuture(null);
+    /** Gives the start timestamp that came with the last turn, or 0. One from an earlier turn would be too old. */
+    CompletableFuture<Long> acquire(long deadline) {
+        CompletableFuture<Long> all = CompletableFuture.completedFuture(0L);
         for (ByteString key : wanted) {
             all = all.thenCompose(previous -> engine.call(request(key, false), deadline))
-                    .thenAccept(granted -> {
+                    .thenApply(granted -> {
                         engine.tally.turns++;
                         held.add(key);
                         hurryIfHeld();
+                        return granted.getCode() == Response.Code.OK ? granted.getTimestamp() : 0;
                     });
         }
         return all;

@@ -57,6 +57,19 @@ class RerunTest {
     }
 
     @Test
+    void aHolderStartsAtTheTimestampThatCameWithItsTurnAndPassesOneOn() {
+        CompletableFuture<Txn> next = meetOn("hot");
+        script.answer(script.expectOne("1 turn hot"), Response.newBuilder().setTimestamp(77));
+        next.join().commit(writes("hot"));
+        Sent prewrite = script.expectOne("1 prewrite hot");
+        assertThat(prewrite.request().getTimestamp()).isEqualTo(77);
+        script.answer(prewrite, Code.OK);
+        long commit = script.issue(script.expectOne("2 timestamps 2"));
+        assertThat(script.expectOne("1 commit hot").request().getCommit().getSpare())
+                .isEqualTo(commit + 1);
+    }
+
+    @Test
     void aTurnThatGoesUnusedIsReleased() {
         CompletableFuture<Txn> next = meetOn("hot");
         script.accept("1 turn hot");

@@ -80,6 +80,7 @@ final class Primaries {
         } else if (request.hasCommit()) {
             context.count(Counter.COMMITS);
             long commit = request.getCommit().getCommit();
+            Turns.offerSpare(cell, request.getTimestamp(), request.getCommit().getSpare());
             tell(call, cells.commit(cell, commit, true), commit);
         } else if (request.getCheck().getAbort() == Request.Check.Abort.ALWAYS) {
             abort(call, cell);

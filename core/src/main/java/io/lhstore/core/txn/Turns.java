@@ -4,6 +4,7 @@ import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,10 +17,17 @@ import java.util.function.Consumer;
  * lose the key, so no round of a hot row is wasted. Turns live in the leader's memory, and no promise rests on them.
  */
 final class Turns {
+    /** @param lockMet the start of the transaction that had the key locked when the call arrived, or 0 */
+    private record Waiter(Call call, long lockMet) {}
+
     static final class Queue {
-        private final NavigableMap<Long, Call> waiting = new TreeMap<>();
+        private final NavigableMap<Long, Waiter> waiting = new TreeMap<>();
         private long holder;
         private long grantedAt;
+        /** Set only while the lock of the transaction that started at {@link #donor} is being committed. */
+        private long spare;
+
+        private long donor;
     }
 
     private final Context context;
@@ -43,14 +51,15 @@ final class Turns {
         if (queue.holder == ticket) {
             queue.holder = 0;
         }
-        Call superseded = queue.waiting.remove(ticket);
-        if (superseded != null && superseded.request().getId() != call.request().getId()) {
-            superseded.reply(Code.RETRY);
+        Waiter superseded = queue.waiting.remove(ticket);
+        if (superseded != null
+                && superseded.call.request().getId() != call.request().getId()) {
+            superseded.call.reply(Code.RETRY);
         }
         if (call.request().getTurn().getRelease()) {
             call.reply(Code.OK);
         } else {
-            queue.waiting.put(ticket, call);
+            queue.waiting.put(ticket, new Waiter(call, cell.lock == null ? 0 : cell.lock.getStart()));
             cell.wanted |= cell.lock != null;
         }
         grant(cell, queue);
@@ -68,11 +77,26 @@ final class Turns {
         return cell.turns != null && (cell.turns.holder != 0 || !cell.turns.waiting.isEmpty());
     }
 
+    /**
+     * Call just before the lock is committed. The spare timestamp saves the next holder a trip to the oracle.
+     *
+     * <p>It was asked for after the lock was acknowledged. So a waiter that came before the lock was taken asked before
+     * the spare was issued, and may start at it. Only the tenure that took the lock and applied it has such waiters,
+     * and it commits the lock once, so no two transactions get the same spare.
+     */
+    static void offerSpare(Cell cell, long start, long spare) {
+        if (cell.turns != null && cell.lockBatch.applied) {
+            cell.turns.spare = spare;
+            cell.turns.donor = start;
+        }
+    }
+
     /** A turn is granted only on an unlocked key, so the lock that went was the holder's, if there is one. */
     void unlocked(Cell cell) {
         if (cell.turns != null) {
             cell.turns.holder = 0;
             grant(cell, cell.turns);
+            cell.turns.spare = 0;
         }
     }
 
@@ -97,12 +121,12 @@ final class Turns {
 
     private void grant(Cell cell, Queue queue) {
         while (queue.holder == 0 && cell.lock == null && !queue.waiting.isEmpty()) {
-            Call next = queue.waiting.pollFirstEntry().getValue();
-            if (!next.isAnswered()) {
-                queue.holder = next.request().getTimestamp();
+            Waiter next = queue.waiting.pollFirstEntry().getValue();
+            if (!next.call.isAnswered()) {
+                queue.holder = next.call.request().getTimestamp();
                 queue.grantedAt = context.now();
                 context.count(Counter.TURNS);
-                next.reply(Code.OK);
+                next.call.reply(Response.newBuilder().setTimestamp(next.lockMet == queue.donor ? 0 : queue.spare));
             }
         }
     }
