@@ -46,3 +46,4 @@ Its first version reported 4.5 adjustments a client and 50% of the throughput. I
 pages kept the tiny buckets splitting while the clients woke, and each fresh split is rightly an adjustment. And the
 stale clients had closed their idle connections, while the clients that they were compared with had just used theirs.
 It now runs a crawl that adds no pages, prints the splits that happen after waking, and lets both crowds sleep.
+Even so one split fell into the burst (2.0 adjustments), so some rows are now deleted first to put the next one far off.

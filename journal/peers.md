@@ -43,9 +43,12 @@ The best number of connections depends on the workload, so `bin/compare` picks i
 | `hot` | **48** | 15,072 | 23 ms | 28 |
 | | 96 | 11,654 | 156 ms | 138 |
 | `hot`, load average 26 to 49 | 32, 48, 64 | 6,760, 7,585, 7,496 | 75, 89, 72 ms | 15, 21, 49 |
-| `read` | **24** | 61,680 | 9 ms | |
+| `read` | 24 | 61,680 | 9 ms | |
 | | 24, pages not compressed | 62,301 | 10 ms | |
 | | 96 | 32,638 | 81 ms | |
+| `read`, load average 50 to 56 | 24, **48** | 10,578, 38,603 | 51, 14 ms | |
+
+For `read`, 24 connections kept only 9.6 of the 12 cores busy, so the choice is 48; it was not measured on a quiet machine.
 
 With 512 transactions at once, PostgreSQL keeps that pool and the rest queue in the client, as a careful user would have
 it. That is kinder than the design study, whose 512 connections halved it; `--postgres-connections 512` shows that case.

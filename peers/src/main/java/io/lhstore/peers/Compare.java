@@ -168,8 +168,7 @@ public final class Compare implements Callable<Integer> {
     private static int bestConnections(Job job) {
         return switch (job) {
             case crawl -> 96;
-            case hot -> 48;
-            case read -> 24;
+            case hot, read -> 48;
         };
     }
 

@@ -163,10 +163,20 @@ final class Lab implements AutoCloseable {
             long first = ballastRows;
             ballastRows += BALLAST_ROWS_PER_STEP;
             Parallel.forEach(BALLAST_ROWS_PER_STEP, 16, index -> {
-                Key key = Key.of("ballast/" + (first + index));
+                Key key = ballast(first + index);
                 clients.writeAll(index, Map.of(key, Values.fresh(key, BALLAST_BYTES, random())));
             });
             return false;
+        });
+    }
+
+    /** Deletes 16 MiB of those rows. Buckets never merge, so the next split is then that far off. */
+    void makeRoom() {
+        clients.store(0).transact(tx -> {
+            for (int row = 0; row < (16 << 20) / BALLAST_BYTES; row++) {
+                tx.delete(ballast(row));
+            }
+            return true;
         });
     }
 
@@ -188,6 +198,10 @@ final class Lab implements AutoCloseable {
     public void close() {
         clients.close();
         operator.close();
+    }
+
+    private static Key ballast(long row) {
+        return Key.of("ballast/" + row);
     }
 
     private boolean noteIfSlow(int second, Tally tally) {

@@ -57,9 +57,7 @@ public final class StaleClients extends Experiment {
 
     @Override
     void conduct(Lab lab) {
-        Crawl warmUp = lab.loadedCrawl(DATA);
-        lab.runner(warmUp).run(Plan.closed(clientCount, 0, WARM_UP_SECONDS, 0));
-        lab.score.include(warmUp.audit(true));
+        warmUp(lab);
         lab.awaitRest();
         try (Clients sleepers = connectAndLearn(lab, images)) {
             long fellAsleep = System.nanoTime();
@@ -67,9 +65,12 @@ public final class StaleClients extends Experiment {
             lab.cluster.add();
             lab.growTo(before + splits, PATIENCE);
             lab.awaitRest();
+            lab.makeRoom();
             Lab.sleep(IDLE_SECONDS - Lab.secondsSince(fellAsleep));
             try (Clients current = connectAndLearn(lab, Images.hints)) {
                 Lab.sleep(IDLE_SECONDS);
+                // Otherwise the crowd that goes first would warm the servers' caches for the other.
+                warmUp(lab);
                 int atWaking = lab.admin.status().buckets();
                 lab.score.atLeast("splits slept through", atWaking - before, splits);
                 List<Statistics> asleep = statistics(sleepers);
@@ -86,6 +87,13 @@ public final class StaleClients extends Experiment {
                 lab.score.include(crawl.audit(true));
             }
         }
+    }
+
+    private void warmUp(Lab lab) {
+        Crawl crawl = lab.loadedCrawl(DATA);
+        lab.runner(crawl)
+                .run(Plan.closed(clientCount, 0, WARM_UP_SECONDS, lab.random().nextLong()));
+        lab.score.include(crawl.audit(true));
     }
 
     private void scoreThroughput(Lab lab, Measurement stale, Measurement current) {
