@@ -25,7 +25,7 @@ import java.util.function.Supplier;
 
 /** The machines of one run, as an operator sees them. */
 final class Cluster {
-    private static final int SEEDS = 3;
+    private static final int SEEDS = 8;
     private static final long POLL = 150 * MILLI;
 
     final World world;
@@ -38,6 +38,7 @@ final class Cluster {
     private final Settings settings;
     private final Supplier<Hardware> hardware;
     private final List<Host> hosts = new ArrayList<>();
+    private final Durability durability = new Durability();
     private final List<Host> spared = new ArrayList<>();
 
     Cluster(World world, Settings settings, Supplier<Hardware> hardware) {
@@ -47,6 +48,7 @@ final class Cluster {
         this.dice = world.newDice();
         this.settings = settings;
         this.hardware = hardware;
+        wires.tap(durability::sent);
     }
 
     /** Starts a node, which joins by itself if the cluster exists. */
@@ -59,6 +61,7 @@ final class Cluster {
                 .build();
         Host host = new Host(world, wires, self, this::seeds, settings, hardware.get());
         hosts.add(host);
+        host.setWitness(batch -> durability.synced(host.port(), batch));
         host.start();
         return host;
     }
@@ -66,7 +69,7 @@ final class Cluster {
     /** The operator keeps the list to join current. */
     private List<String> seeds() {
         return hosts.stream()
-                .filter(host -> !host.isDestroyed() && !spared.contains(host))
+                .filter(host -> !host.isDestroyed())
                 .map(host -> host.self().getAddress())
                 .limit(SEEDS)
                 .toList();
@@ -78,6 +81,7 @@ final class Cluster {
 
     /** Makes a cluster of the nodes so far, and returns once the first has agreed. */
     void init(Parameters.Builder parameters) {
+        durability.expect(parameters.getReplicas());
         AdminRequest.Init.Builder init =
                 AdminRequest.Init.newBuilder().setParameters(parameters.setCluster(dice.nextLong() | 1));
         for (Host host : hosts) {

@@ -6,7 +6,11 @@ enum Fault {
     BAD_WEATHER,
     /** Both ways or one way; frames are lost, or all arrive when it ends. */
     PARTITION,
+    /** All that one node is sent for a while arrives again, seconds later. */
+    ECHO,
     PAUSE,
+    /** A node that only clients reach, and whose clock stands still, so it goes on thinking that it leads. */
+    DELUSION,
     CRASH,
     /** Every node at once. */
     POWER_LOSS,
@@ -21,5 +25,7 @@ enum Fault {
     DESTRUCTION,
     CLOCK,
     WORKER_DEATH,
-    WORKER_PAUSE
+    WORKER_PAUSE,
+    /** In the middle of its prewrites, all that a worker sends is held up. */
+    WORKER_CUT_OFF
 }

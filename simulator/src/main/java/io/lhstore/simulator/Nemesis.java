@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Causes faults: at random times, and from ambush, just as some node takes a delicate step. */
 final class Nemesis {
+    private static final int MOST_AMBUSHES = 3;
     private static final long HOUR_MILLIS = 3_600_000;
 
     private final Cluster cluster;
@@ -34,7 +35,7 @@ final class Nemesis {
     private final DiskLoss diskLoss;
     private final List<Fault> faults;
     private final List<Runnable> repairs = new ArrayList<>();
-    private @Nullable Step ambush;
+    private final List<Step> ambushes = new ArrayList<>();
     private boolean healed;
 
     Nemesis(Cluster cluster, Scenario scenario, Workload workload, Weather usualWeather) {
@@ -62,7 +63,7 @@ final class Nemesis {
     /** Ends every fault but a machine's destruction. */
     void heal() {
         healed = true;
-        ambush = null;
+        ambushes.clear();
         world.trace("nemesis", () -> "** heals everything");
         List.copyOf(repairs).forEach(this::repair);
         cluster.hosts().forEach(Host::start);
@@ -83,7 +84,10 @@ final class Nemesis {
             return;
         }
         if (dice.nextBoolean()) {
-            ambush = dice.pick(List.of(Step.values()));
+            ambushes.add(dice.pick(List.of(Step.values())));
+            if (ambushes.size() > MOST_AMBUSHES) {
+                ambushes.removeFirst();
+            }
         } else {
             strike(victim());
         }
@@ -91,9 +95,10 @@ final class Nemesis {
     }
 
     private Frame watch(Port from, Port to, Frame frame) {
-        if (ambush != null && ambush.isIn(frame) && dice.nextBoolean()) {
+        Step ambush = ambushes.isEmpty() ? null : dice.pick(ambushes);
+        if (ambush != null && ambush.isIn(frame)) {
             world.note("nemesis", "ambush at " + ambush.name().toLowerCase(Locale.ROOT));
-            ambush = null;
+            ambushes.remove(ambush);
             for (int i = dice.between(1, 2); i > 0; i--) {
                 Host host = (dice.nextBoolean() ? from : to).endpoint() instanceof Host end ? end : victim();
                 world.after(dice.scaled(1, 10 * MILLI), () -> strike(host));
@@ -122,7 +127,9 @@ final class Nemesis {
                 repair.run();
             };
             repairs.add(traced);
-            long duration = dice.nextBoolean() ? dice.scaled(MILLI, SECOND) : dice.scaled(SECOND / 2, 5 * SECOND);
+            long duration = dice.chance(scenario.briefShare())
+                    ? dice.scaled(MILLI, 300 * MILLI)
+                    : dice.scaled(SECOND / 2, 5 * SECOND);
             world.after(duration, () -> repair(traced));
         }
     }
@@ -138,7 +145,9 @@ final class Nemesis {
         return switch (fault) {
             case BAD_WEATHER -> badWeather();
             case PARTITION -> partition(host);
+            case ECHO -> echo(host);
             case PAUSE -> host.pause();
+            case DELUSION -> delude(host);
             case CRASH -> {
                 host.crash();
                 yield host::start;
@@ -161,6 +170,7 @@ final class Nemesis {
             case CLOCK -> upset(host.clock());
             case WORKER_DEATH -> workload.kill(dice);
             case WORKER_PAUSE -> workload.pause(dice);
+            case WORKER_CUT_OFF -> cutOffAWorker();
         };
     }
 
@@ -192,6 +202,45 @@ final class Nemesis {
             cuts.add(wires.cut(rest, side, holding));
         }
         return () -> cuts.forEach(Wires.Cut::repair);
+    }
+
+    private Runnable delude(Host host) {
+        List<Port> nodes = cluster.hosts().stream().map(Host::port).toList();
+        Wires.Cut in = wires.cut(nodes, List.of(host.port()), dice.nextBoolean());
+        Wires.Cut out = wires.cut(List.of(host.port()), nodes, dice.nextBoolean());
+        host.clock().setRate(0);
+        return () -> {
+            in.repair();
+            out.repair();
+            host.clock().setRate(100);
+        };
+    }
+
+    private Runnable cutOffAWorker() {
+        List<Wires.Cut> cuts = new ArrayList<>();
+        Wires.Tap tap = (from, to, frame) -> {
+            if (from.endpoint() instanceof Client && cuts.size() < 2 && Step.PREWRITE.isIn(frame) && dice.chance(0.3)) {
+                cuts.add(wires.cut(List.of(from), wires.ports(), true));
+            }
+            return frame;
+        };
+        wires.tap(tap);
+        return () -> {
+            wires.untap(tap);
+            cuts.forEach(Wires.Cut::repair);
+        };
+    }
+
+    private Runnable echo(Host host) {
+        long delay = dice.scaled(100 * MILLI, 8 * SECOND);
+        Wires.Tap tap = (from, to, frame) -> {
+            if (to.equals(host.port())) {
+                world.after(delay, () -> wires.inject(from, to, frame));
+            }
+            return frame;
+        };
+        wires.tap(tap);
+        return () -> wires.untap(tap);
     }
 
     private Runnable fill(List<Host> hosts) {

@@ -17,6 +17,7 @@ import java.util.Set;
  * What a seed decides before its run starts. Times are in microseconds.
  *
  * @param faultGap the mean time between two faults
+ * @param briefShare of the faults, those that end before anybody can notice
  * @param operationGap the mean time between two of the operator's actions
  */
 record Scenario(
@@ -32,6 +33,7 @@ record Scenario(
         int transactions,
         Set<Fault> faults,
         long faultGap,
+        double briefShare,
         long operationGap) {
 
     static Scenario draw(Dice dice) {
@@ -45,8 +47,9 @@ record Scenario(
         }
         Set<Fault> faults = drawFaults(dice);
         int length = dice.chance(0.02) ? 8 : 1;
+        boolean flurry = dice.chance(0.4);
         int rows = (int) dice.scaled(4, 100);
-        int transactions = dice.between(50, 250) * length;
+        int transactions = dice.between(80, 400) * length;
         long finalBytes = Math.min(rows * 4L, transactions) * Programs.MEAN_ROW_BYTES;
         return new Scenario(
                 nodes,
@@ -57,10 +60,11 @@ record Scenario(
                 drawSettings(dice, faults),
                 rows,
                 dice.between(2, 6),
-                dice.between(3, 12) * SECOND * length,
+                dice.between(4, 16) * SECOND * length,
                 transactions,
                 faults,
-                dice.scaled(250 * MILLI, 3 * SECOND),
+                flurry ? dice.scaled(80 * MILLI, 600 * MILLI) : dice.scaled(300 * MILLI, 2 * SECOND),
+                flurry ? 0.9 : 0.4,
                 dice.scaled(SECOND, 10 * SECOND));
     }
 
@@ -87,6 +91,7 @@ record Scenario(
                 20 * storageNodes,
                 faults,
                 SECOND / 2,
+                0.5,
                 5 * SECOND);
     }
 

@@ -16,8 +16,11 @@ enum Step {
     RECONFIGURATION,
     MARKER,
     SPLIT,
+    /** The first election of a split's child. */
+    BIRTH,
     SNAPSHOT_OFFER,
     SNAPSHOT_END,
+    PREWRITE,
     PRIMARY_COMMIT,
     LOCK_CHECK,
     FORWARD;
@@ -30,10 +33,10 @@ enum Step {
             case MARKER -> entry(frame, LogEntry::hasMarker);
             case SPLIT ->
                 peer(
-                                frame,
-                                message -> message.getDirective().getTable().getPlacementsList().stream()
-                                        .anyMatch(Placement::getSplit))
-                        || raft(frame, message -> message.getKind() == Kind.VOTE && message.getIndex() <= 1);
+                        frame,
+                        message -> message.getDirective().getTable().getPlacementsList().stream()
+                                .anyMatch(Placement::getSplit));
+            case BIRTH -> raft(frame, message -> message.getKind() == Kind.VOTE && message.getLogTerm() == 0);
             case SNAPSHOT_OFFER ->
                 peer(frame, message -> message.getSnapshotPart().hasPoint());
             case SNAPSHOT_END ->
@@ -42,6 +45,7 @@ enum Step {
                 request(
                         frame,
                         request -> request.hasCommit() && !request.getCommit().getSecondary());
+            case PREWRITE -> request(frame, Request::hasPrewrite);
             case LOCK_CHECK -> request(frame, Request::hasCheck);
             case FORWARD -> request(frame, request -> request.getForwards() > 0);
         };

@@ -173,9 +173,7 @@ class DiskFaultsTest extends Script {
             IntStream.range(0, 4).forEach(i -> put("k" + i + "/", "kept" + ".".repeat(1000)));
         }
         Host follower = followers(0).getFirst();
-        follower.crash();
-        follower.replaceDisk(Disk.empty());
-        follower.start();
+        restartEmpty(follower);
         return follower;
     }
 

@@ -19,6 +19,7 @@ import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Hardware;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Wires;
@@ -229,6 +230,12 @@ abstract class Script {
         Request.Builder drain =
                 Request.newBuilder().setAdmin(AdminRequest.newBuilder().setDrain(id(host)));
         assertThat(send(drain).getCode()).isEqualTo(Response.Code.OK);
+    }
+
+    static void restartEmpty(Host host) {
+        host.crash();
+        host.replaceDisk(Disk.empty());
+        host.start();
     }
 
     int id(Host host) {

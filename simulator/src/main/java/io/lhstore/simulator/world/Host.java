@@ -9,12 +9,14 @@ import io.lhstore.core.node.Node;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.LogBatch;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.simulator.world.Wires.Port;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,7 @@ public final class Host implements Wires.Endpoint {
     private final Port port;
     private final Clock clock;
     private Disk disk = Disk.empty();
+    private Consumer<LogBatch> witness = batch -> {};
     private boolean damageExpected;
     private boolean wanted;
     private boolean destroyed;
@@ -53,6 +56,11 @@ public final class Host implements Wires.Endpoint {
         this.hardware = hardware;
         this.port = wires.attach(self.getAddress(), this);
         this.clock = new Clock(world);
+    }
+
+    /** It is told of each log batch that reaches any disk of this machine. */
+    public void setWitness(Consumer<LogBatch> witness) {
+        this.witness = witness;
     }
 
     /** Does nothing if the node is running, or the machine was destroyed. */
@@ -228,6 +236,7 @@ public final class Host implements Wires.Endpoint {
         final Node node;
 
         Boot() {
+            disk.log().setWitness(batch -> witness.accept(batch));
             node = new Node(
                     self, seeds.get(), settings, new Environment(this, lanes, disk.log(), disk.rows(), dice.split()));
             loop.tickEvery(

@@ -31,6 +31,7 @@ public final class MemoryLog implements Log {
 
     private final Deque<Stored> batches = new ArrayDeque<>();
     private final Deque<Failure> failures = new ArrayDeque<>();
+    private Consumer<LogBatch> witness = batch -> {};
     private long dropped;
     private long freeBytes = Long.MAX_VALUE;
 
@@ -39,6 +40,11 @@ public final class MemoryLog implements Log {
         copy.batches.addAll(batches);
         copy.dropped = dropped;
         return copy;
+    }
+
+    /** It is told of each batch that reaches the disk whole. */
+    void setWitness(Consumer<LogBatch> witness) {
+        this.witness = witness;
     }
 
     public void failNextAppend(Failure failure) {
@@ -87,6 +93,9 @@ public final class MemoryLog implements Log {
         Failure failure = failures.poll();
         if (failure != Failure.NOTHING) {
             batches.add(new Stored(batch, failure != Failure.TORN));
+        }
+        if (failure == null || failure == Failure.ALL) {
+            witness.accept(batch);
         }
         if (failure != null) {
             throw new FailedWrite();

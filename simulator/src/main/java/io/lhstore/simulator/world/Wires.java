@@ -89,6 +89,10 @@ public final class Wires {
         taps.add(tap);
     }
 
+    public void untap(Tap tap) {
+        taps.remove(tap);
+    }
+
     public void send(Port from, String address, Frame frame) {
         Port to = byAddress.get(address);
         if (to != null) {

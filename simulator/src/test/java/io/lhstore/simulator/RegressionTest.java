@@ -1,0 +1,101 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.MILLI;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.PeerMessage;
+import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.protocol.wire.Table;
+import io.lhstore.simulator.world.Host;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Bugs that seeds found, scripted so that they stay covered when a change gives those seeds another course. */
+class RegressionTest extends Script {
+    private static final Request.Builder TRUST =
+            Request.newBuilder().setAdmin(AdminRequest.newBuilder().setTrust(true));
+
+    @Test
+    void aCopyThatSkippedAMembersAbsenceStillTellsOthersOfItsReturn() {
+        start(3, 1);
+        Table whole = cluster.layout.since(0);
+        Member up = whole.getMembers(0);
+        Table.Builder next = whole.toBuilder().setSince(whole.getVersion()).clearMembers();
+        Layout sawIt = new Layout();
+        sawIt.apply(whole);
+        sawIt.apply(next.clone()
+                .setVersion(whole.getVersion() + 1)
+                .addMembers(up.toBuilder().setState(Member.State.DOWN))
+                .build());
+        Layout skippedIt = new Layout();
+        skippedIt.apply(whole);
+        skippedIt.apply(
+                next.clone().setVersion(whole.getVersion() + 2).addMembers(up).build());
+
+        sawIt.apply(skippedIt.since(sawIt.version()));
+        assertThat(sawIt.member(up.getId())).isEqualTo(up);
+    }
+
+    @Test
+    void aSlowSnapshotCatchesUpWithABusyBucket() {
+        settings = settings.with(Setting.TAIL_BYTES, 1)
+                .with(Setting.BATCH_BYTES, 1000)
+                .with(Setting.SNAPSHOT_BYTES_PER_SECOND, 10_000);
+        start(3, 1);
+        IntStream.range(0, 10).forEach(i -> put("k" + i + "/", ".".repeat(1000)));
+        Host emptied = followers(0).getFirst();
+        restartEmpty(emptied);
+
+        for (int i = 0; i < 300; i++) {
+            put("busy/", "v" + i);
+            world.run(20 * MILLI);
+        }
+        assertThat(replica(emptied, 0).orElseThrow().getProven()).isTrue();
+    }
+
+    @Test
+    void trustRescuesAChildWhoseOtherReplicaMissedTheSplit() {
+        controlNodes = 3;
+        settings = settings.with(Setting.TAIL_BYTES, 1);
+        start(3, 1);
+        Host lagging = followers(0).getFirst();
+        Hold<RaftMessage> parent =
+                hold(RaftMessage.class, message -> message.getGroup() == 0).to(lagging.port());
+        Hold<PeerMessage> child =
+                hold(PeerMessage.class, message -> message.getSnapshotPart().getGroup() == 1);
+        growTo(2);
+        String key = keyIn(1, 2, "k");
+        put(key, "kept");
+        parent.stopCatching();
+        eventually(
+                "the parent arrives already split",
+                () -> replica(lagging, 0).filter(at -> at.getLevel() == 1).isPresent());
+        Host dead = leader(1);
+        dead.crash();
+        child.stopCatching();
+        seconds(5);
+        assertThat(cluster.leader(1)).isEmpty();
+
+        assertThat(await(ask(lagging, TRUST.clone())).getCode()).isEqualTo(Code.OK);
+        assertThat(get(key)).isEqualTo("kept");
+        dead.start();
+    }
+
+    @Test
+    void aNodeThatIsStillRefillingCannotBeTrusted() {
+        start(3, 1);
+        Host emptied = followers(0).getFirst();
+        Hold<PeerMessage> snapshots = hold(PeerMessage.class, PeerMessage::hasSnapshotPart);
+        restartEmpty(emptied);
+        until("it has joined", snapshots::hasCaught);
+
+        assertThat(await(ask(emptied, TRUST.clone())).getCode()).isEqualTo(Code.INVALID);
+        snapshots.stopCatching();
+    }
+}
