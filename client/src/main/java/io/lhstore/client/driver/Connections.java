@@ -9,7 +9,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.DecoderException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -71,7 +70,8 @@ final class Connections implements io.lhstore.client.engine.Transport {
                     untilConnected.forEach(this::send);
                     untilConnected.clear();
                 } else {
-                    broke(attempt.cause());
+                    // If not even a socket could be made, this listener runs on another thread.
+                    loop.execute(() -> broke(attempt.cause()));
                 }
             });
         }
@@ -87,7 +87,7 @@ final class Connections implements io.lhstore.client.engine.Transport {
         }
 
         void close() {
-            if (connecting != null) {
+            if (connecting != null && connecting.channel().isRegistered()) {
                 var unused = connecting.channel().close();
             }
         }
@@ -104,10 +104,14 @@ final class Connections implements io.lhstore.client.engine.Transport {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-            broke(failure instanceof DecoderException && failure.getCause() != null ? failure.getCause() : failure);
+            broke(failure);
         }
 
-        private void broke(Throwable failure) {
+        private void broke(Throwable thrown) {
+            Throwable failure = thrown;
+            while (failure.getCause() != null) {
+                failure = failure.getCause();
+            }
             broke(Objects.requireNonNullElse(
                     failure.getMessage(), failure.getClass().getSimpleName()));
         }
