@@ -3,6 +3,7 @@ package io.lhstore.storage;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 
 /** A key of either the versions or the notes, with what each lookup and write of it needs worked out once. */
@@ -25,6 +26,10 @@ final class FlatKey {
         this.bytes = bytes;
         this.isNote = isNote;
         this.hash = XXH3.hashBytesToLong(bytes);
+    }
+
+    boolean isAt(MemorySegment memory, long from, long to) {
+        return MemorySegment.mismatch(memory, from, to, MemorySegment.ofArray(bytes), 0, bytes.length) < 0;
     }
 
     long position() {

@@ -4,23 +4,28 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.RowChange.Version;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
 import org.rocksdb.Status;
 
-/** Looks up one key, in the stages and then in RocksDB. Nearly every read wants the newest version: one lookup. */
+/** Looks up one key, in the cache, the stages and RocksDB. Nearly every read wants only the newest version. */
 final class History implements AutoCloseable {
     /** A key's last version that committed before some time, and its first that did not. */
     record Around(@Nullable Stored before, @Nullable Stored after) {}
+
+    private static final byte[] NO_VERSION = {};
 
     private final Database database;
     private final Staging staging;
     private final Clears clears;
     private final ValueLog values;
+    private final NewestCache cache;
     private final View newest = new View(View.NEWEST, null);
 
-    History(Database database, Staging staging, Clears clears, ValueLog values) {
+    History(Database database, Staging staging, Clears clears, ValueLog values, NewestCache cache) {
+        this.cache = cache;
         this.database = database;
         this.staging = staging;
         this.clears = clears;
@@ -29,7 +34,26 @@ final class History implements AutoCloseable {
 
     @Nullable
     Stored newest(ByteString key) throws RocksDBException {
-        return at(key, View.NEWEST);
+        return newest(key, true);
+    }
+
+    /** For the collector, whose keys are not worth a place in the cache. */
+    @Nullable
+    Stored peek(ByteString key) throws RocksDBException {
+        return newest(key, false);
+    }
+
+    private @Nullable Stored newest(ByteString key, boolean remember) throws RocksDBException {
+        FlatKey flat = new FlatKey(key);
+        byte[] value = cache.get(flat);
+        if (value == null) {
+            int ticket = cache.ticket(flat);
+            value = Objects.requireNonNullElse(find(flat, View.NEWEST), NO_VERSION);
+            if (remember) {
+                cache.fill(flat, ticket, value);
+            }
+        }
+        return value.length == 0 ? null : new Stored(key, value);
     }
 
     boolean hasMarker(ByteString key, long start) throws RocksDBException {

@@ -31,6 +31,7 @@ final class RocksRows implements Rows, AutoCloseable {
     private final SizeSample sample;
     private final ValueLog values;
     private final Staging staging;
+    private final NewestCache cache;
     private final History history;
     private final RowWriter writer;
     private final Scans scans;
@@ -49,14 +50,14 @@ final class RocksRows implements Rows, AutoCloseable {
         Clears clears = new Clears(State.CLEARS.read(database));
         sample = new SizeSample(State.SAMPLE.read(database));
         try {
-            values =
-                    new ValueLog(folder.resolve(VALUES), State.VALUES.read(database), database.tuning.valueHints, disk);
+            values = new ValueLog(folder.resolve(VALUES), State.VALUES.read(database), disk);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         staging = new Staging(database, values);
-        history = new History(database, staging, clears, values);
-        writer = new RowWriter(database, staging, values, history, clears, sample);
+        cache = new NewestCache(database.tuning.newestCacheBytes);
+        history = new History(database, staging, clears, values, cache);
+        writer = new RowWriter(database, staging, values, history, clears, sample, cache);
         scans = new Scans(database, staging, clears, history, writer);
         collector = new Collector(database, writer, clears);
         cleaner = new ValueCleaner(values, history, writer, sample, disk);
@@ -189,6 +190,7 @@ final class RocksRows implements Rows, AutoCloseable {
             staging.close();
             exports.forEach(RangeExport::release);
             history.close();
+            cache.close();
             values.close();
         });
     }

@@ -5,7 +5,6 @@ import io.lhstore.core.io.RowChange.Clear;
 import io.lhstore.core.io.RowChange.RollbackMarker;
 import io.lhstore.core.io.RowChange.SaveCheckpoint;
 import io.lhstore.core.io.RowChange.Version;
-import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -31,6 +30,7 @@ final class RowWriter {
     private final History history;
     private final Clears clears;
     private final SizeSample sample;
+    private final NewestCache cache;
     private final ByteBuffer value = ByteBuffer.allocate(Stored.MAX_BYTES);
 
     /** By a key's hash, a commit that no stored version of it exceeds. It spares nearly every write a lookup. */
@@ -46,7 +46,6 @@ final class RowWriter {
     private final AtomicLong flushedStamp = new AtomicLong();
     private long sequence;
     private long stamp;
-    private long rotations;
 
     // What belongs to the active stage.
     private final List<Clears.Clear> stagedClears = new ArrayList<>();
@@ -58,8 +57,16 @@ final class RowWriter {
 
     private long oldestDraining = Long.MAX_VALUE;
 
-    RowWriter(Database database, Staging staging, ValueLog values, History history, Clears clears, SizeSample sample)
+    RowWriter(
+            Database database,
+            Staging staging,
+            ValueLog values,
+            History history,
+            Clears clears,
+            SizeSample sample,
+            NewestCache cache)
             throws RocksDBException {
+        this.cache = cache;
         this.database = database;
         this.staging = staging;
         this.values = values;
@@ -120,7 +127,8 @@ final class RowWriter {
         long sum = 0;
         for (int i = 0; i < changes.size(); i++) {
             if (changes.get(i) instanceof Version) {
-                sum += commitBounds[boundOf(ahead[i])] + staging.active().touch(ahead[i]);
+                FlatKey key = ahead[i];
+                sum += commitBounds[boundOf(key)] + staging.active().touch(key) + cache.touch(key);
             }
         }
         touched = sum;
@@ -136,7 +144,7 @@ final class RowWriter {
         commitBounds[boundOf(key)] = Math.max(bound, version.commit());
         if (version.commit() <= bound) {
             // A version that is written again must not hide the later ones that are already there.
-            Stored newest = history.newest(version.key());
+            Stored newest = history.peek(version.key());
             if (newest != null && newest.commit() >= version.commit()) {
                 return;
             }
@@ -151,6 +159,7 @@ final class RowWriter {
     private void clear(Range range) {
         Clears.Clear clear = new Clears.Clear(range, nextStamp(0));
         clears.add(clear);
+        cache.clear();
         stagedClears.add(clear);
         sample.clear(range);
         oldestStaged = Long.MIN_VALUE;
@@ -168,30 +177,22 @@ final class RowWriter {
 
     /** Removes a note whose time is below the safe point, and the deletion that it stands for. */
     synchronized void expire(Note note) throws RocksDBException {
-        Stored newest = note.isMarker() ? null : history.newest(note.key());
+        Stored newest = note.isMarker() ? null : history.peek(note.key());
         makeRoom();
         if (newest != null && newest.isDeletion() && newest.commit() == note.time()) {
             // RocksDB keeps its own tombstone for as long as any version lies under it.
-            staging.active()
-                    .add(new FlatKey(note.key()), nextStamp(0), value.clear().flip());
+            FlatKey key = new FlatKey(note.key());
+            staging.active().add(key, nextStamp(0), value.clear().flip());
+            cache.written(key, value.array(), 0, false);
         }
         staging.active().add(new FlatKey(note), nextStamp(0), value.clear().flip());
     }
 
-    /** To be read before the lookup whose result goes to {@link #move}. */
-    synchronized long rotations() {
-        return rotations;
-    }
-
     /** Writes a large version again under a new stamp, which moves its value, if it is still the key's newest. */
-    synchronized void move(Version version, long itsStamp, long rotationsAtLookup) throws RocksDBException {
-        FlatKey key = new FlatKey(version.key());
-        boolean surelyNewest = rotations == rotationsAtLookup
-                && staging.active().find(key, View.NEWEST) == null
-                && clears.stampAt(Keys.position(version.key())) < itsStamp;
-        Stored newest = surelyNewest ? null : history.newest(version.key());
-        if (surelyNewest || (newest != null && newest.stamp() == itsStamp)) {
-            stage(key, version);
+    synchronized void move(Version version, long itsStamp) throws RocksDBException {
+        Stored newest = history.peek(version.key());
+        if (newest != null && newest.stamp() == itsStamp) {
+            stage(new FlatKey(version.key()), version);
         }
     }
 
@@ -203,8 +204,10 @@ final class RowWriter {
     private void stage(FlatKey key, Version version) {
         makeRoom();
         long next = nextStamp(version.commit());
-        Stored.encode(version, key.hash, next, values, value.clear());
+        Stored.encode(version, next, values, value.clear());
         staging.active().add(key, next, value.flip());
+        // The cleaner will ask for every key that had a large value.
+        cache.written(key, value.array(), value.limit(), Stored.bytesOf(version) >= Stored.LARGE_BYTES);
     }
 
     private void stage(Note note) {
@@ -244,7 +247,7 @@ final class RowWriter {
         stagedState.put(State.CLEARS, clears.save());
         stagedState.put(State.VALUES, values.save());
         staging.rotate(List.copyOf(stagedClears), new EnumMap<>(stagedState), () -> drainedStamp.set(through));
-        rotations++;
+
         stagedClears.clear();
         stagedState.clear();
         changed = false;

@@ -229,14 +229,7 @@ final class Stage {
         return record != 0
                 && ((entry ^ key.hash) & HIGH_HALF) == 0
                 && (records.get(record + IS_NOTE) != 0) == key.isNote
-                && MemorySegment.mismatch(
-                                memory,
-                                record + KEY,
-                                keyEnd(record),
-                                MemorySegment.ofArray(key.bytes),
-                                0,
-                                key.bytes.length)
-                        < 0;
+                && key.isAt(memory, record + KEY, keyEnd(record));
     }
 
     private int slotOf(long position) {

@@ -79,13 +79,13 @@ final class Stored {
     }
 
     /** Appends a large value to the value log. */
-    static void encode(Version version, long keyHash, long stamp, ValueLog values, ByteBuffer out) {
+    static void encode(Version version, long stamp, ValueLog values, ByteBuffer out) {
         ByteString value = version.value();
         out.putLong(stamp).putLong(version.commit()).putLong(version.start());
         if (value == null) {
             out.put(DELETION);
         } else if (bytesOf(version) >= LARGE_BYTES) {
-            out.put(LARGE).putLong(values.append(version.key(), keyHash, value)).putInt(value.size());
+            out.put(LARGE).putLong(values.append(version.key(), value)).putInt(value.size());
         } else {
             value.copyTo(out.put(INLINE));
         }

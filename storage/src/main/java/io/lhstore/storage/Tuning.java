@@ -15,6 +15,7 @@ import org.rocksdb.RocksObject;
 
 /** RocksDB's options for a memory budget. The measurements behind them are in journal/storage-layout.md. */
 final class Tuning implements AutoCloseable {
+    private static final long MAX_NEWEST_CACHE_BYTES = 4L << 30;
     private static final int MAX_STAGE_BYTES = 48 << 20;
 
     /** Two stages with their tables, the batch of a drain, two memtables, and the buffers of flushes and compactions. */
@@ -25,13 +26,15 @@ final class Tuning implements AutoCloseable {
     final ColumnFamilyOptions small;
     final Cache cache;
     final int stageBytes;
-    final int valueHints;
+    final long newestCacheBytes;
     private final BloomFilter bloom = new BloomFilter(10);
 
     Tuning(long memoryBytes) {
-        stageBytes = (int) Math.min(memoryBytes / 10, MAX_STAGE_BYTES);
-        valueHints = (int) Math.min(memoryBytes / 32 / Long.BYTES, 1 << 22);
-        long cacheBytes = memoryBytes - (long) STAGES_OF_MEMORY * stageBytes - (long) valueHints * Long.BYTES;
+        stageBytes = (int) Math.min(memoryBytes / 12, MAX_STAGE_BYTES);
+        long rest = memoryBytes - (long) STAGES_OF_MEMORY * stageBytes;
+        newestCacheBytes = Math.min(rest * 2 / 5, MAX_NEWEST_CACHE_BYTES);
+        // A sixteenth more is the index of that cache.
+        long cacheBytes = rest - newestCacheBytes * 17 / 16;
         cache = new HyperClockCache(cacheBytes, 0, -1, false);
         database = Objects.requireNonNull(DBOptions.getDBOptionsFromProps(parse("""
                 atomic_flush=true
@@ -51,6 +54,11 @@ final class Tuning implements AutoCloseable {
         versions = family(stageBytes / 2, """
                 comparator=leveldb.BytewiseComparator.u64ts
                 compaction_style=kCompactionStyleUniversal
+                level0_file_num_compaction_trigger=8
+                compaction_options_universal.size_ratio=30
+                compaction_options_universal.min_merge_width=4
+                compaction_options_universal.max_size_amplification_percent=150
+                num_levels=16
                 """);
         small = family(stageBytes / 4, "");
     }

@@ -104,19 +104,12 @@ final class ValueCleaner {
     }
 
     private boolean clean(long address, ValueFile.Entry entry, boolean mayMove) throws RocksDBException {
-        if (values.isOverwritten(address, new FlatKey(entry.key()))) {
-            return true;
-        }
-        long rotations = writer.rotations();
-        Stored newest = history.newest(entry.key());
+        Stored newest = history.peek(entry.key());
         if (newest == null || !newest.isLarge() || newest.address() != address) {
             return true;
         }
         if (mayMove) {
-            writer.move(
-                    new Version(entry.key(), newest.start(), newest.commit(), entry.value()),
-                    newest.stamp(),
-                    rotations);
+            writer.move(new Version(entry.key(), newest.start(), newest.commit(), entry.value()), newest.stamp());
             bytesMoved += entry.value().size();
         }
         return mayMove;

@@ -47,13 +47,6 @@ final class ValueFile {
                 + Integer.toUnsignedLong(bytes.getInt(at + 8));
     }
 
-    /** Whether the bytes are the header of a record and exactly this key. */
-    static boolean hasKey(ByteBuffer start, byte[] key) {
-        return start.limit() == HEADER_BYTES + key.length
-                && start.getInt(4) == key.length
-                && start.slice(HEADER_BYTES, key.length).equals(ByteBuffer.wrap(key));
-    }
-
     /** Null unless the bytes are exactly the record that was written at the address. The result shares them. */
     static @Nullable Entry decode(long address, ByteBuffer record) {
         if (record.limit() < HEADER_BYTES

@@ -21,7 +21,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -46,9 +45,6 @@ final class ValueLog implements AutoCloseable {
     private final ExecutorService syncer = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("rows-sync").daemon().factory());
 
-    /** By a key's hash, the address of the last value appended under any such key. */
-    private final AtomicLongArray latest;
-
     /** The records that follow the head's length. */
     private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
 
@@ -61,10 +57,10 @@ final class ValueLog implements AutoCloseable {
     private int lastNamedId;
     private @Nullable IOException syncFailure;
 
-    ValueLog(Path folder, ByteBuffer saved, int hints, Disk disk) throws IOException {
+    ValueLog(Path folder, ByteBuffer saved, Disk disk) throws IOException {
         this.folder = folder;
         this.disk = disk;
-        this.latest = new AtomicLongArray(hints);
+
         try {
             lastId = saved.hasRemaining() ? saved.getInt() : 0;
             while (saved.hasRemaining()) {
@@ -95,7 +91,7 @@ final class ValueLog implements AutoCloseable {
     }
 
     /** Returns the value's address. */
-    synchronized long append(ByteString key, long keyHash, ByteString value) {
+    synchronized long append(ByteString key, ByteString value) {
         int bytes = ValueFile.HEADER_BYTES + key.size() + value.size();
         ValueFile file = head;
         if (file == null || file.length + buffer.position() >= headLimit) {
@@ -112,7 +108,7 @@ final class ValueLog implements AutoCloseable {
             ValueFile.encode(address, key, value, own);
             write(file, own.flip());
         }
-        latest.setOpaque(hintOf(keyHash), address);
+
         return address;
     }
 
@@ -131,13 +127,6 @@ final class ValueLog implements AutoCloseable {
         return null;
     }
 
-    /** True only if a later value was appended under the same key. It may miss one. */
-    boolean isOverwritten(long address, FlatKey key) {
-        long later = latest.getOpaque(hintOf(key.hash));
-        ByteBuffer start = later > address ? readBytes(later, ValueFile.HEADER_BYTES + key.bytes.length) : null;
-        return start != null && ValueFile.hasKey(start, key.bytes);
-    }
-
     private @Nullable ByteBuffer readBytes(long address, int length) {
         ValueFile file = fileOf(address);
         int offset = (int) address;
@@ -149,8 +138,7 @@ final class ValueLog implements AutoCloseable {
             synchronized (this) {
                 int at = offset - file.length;
                 if (at >= 0) {
-                    return bytes.put(buffer.slice(at, Math.min(length, buffer.position() - at)))
-                            .flip();
+                    return bytes.put(buffer.slice(at, length)).flip();
                 }
             }
         }
@@ -290,10 +278,6 @@ final class ValueLog implements AutoCloseable {
 
     private @Nullable ValueFile fileOf(long address) {
         return files.get((int) (address >>> 32));
-    }
-
-    private int hintOf(long keyHash) {
-        return (int) Math.unsignedMultiplyHigh(keyHash, latest.length());
     }
 
     private Path path(int id) {

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 
 /**
  * The CPU that the rows cost one crawl commit: the whole process's, with flushes, compactions and clean-up. It plays
- * one of three replicas, so it makes five writes and one read for each commit, and multiplies by three. Timestamps
+ * one of three replicas, so it makes all writes and reads a third of the keys, and multiplies by three. Timestamps
  * run at 70,000 commits a second, whatever the real pace. The scale divides that rate and the key spaces.
  *
  * <p>Arguments: an unused folder, the scale, MiB of memory, and the number of retention periods to run.
@@ -33,7 +33,7 @@ import java.util.stream.Stream;
 final class RowsBenchmark {
     private static final int RETENTION_SECONDS = 60;
     private static final int COMMITS_PER_BATCH = 32;
-    private static final int COMMITS_PER_CHECKPOINT = 3200 * COMMITS_PER_BATCH;
+    private static final int COMMITS_PER_CHECKPOINT = 5600 * COMMITS_PER_BATCH;
     private static final int PAGE_BYTES = 2560;
     private static final long EPOCH_MILLIS = 1_800_000_000_000L;
     private static final List<Range> BUCKETS =
@@ -129,14 +129,14 @@ final class RowsBenchmark {
         String url = url(random.nextInt(20) == 0 ? pages++ : random.nextInt(pages));
         ByteString page = key(url, "");
         ByteString score = key("score/" + zipf(10_000_000 / scale, 0.6), "score");
-        ByteString read = switch ((int) (commits++ % 3)) {
-            case 0 -> page;
-            case 1 -> score;
-            default -> key("host/" + zipf(1_000_000 / scale, 0.9), "policy");
-        };
-        long began = System.nanoTime();
-        rows.read(read, start);
-        readNanos += System.nanoTime() - began;
+        for (ByteString key : List.of(page, score, key("host/" + zipf(1_000_000 / scale, 0.9), "policy"))) {
+            if (Math.floorMod(Keys.position(key), 3) == 0) {
+                long began = System.nanoTime();
+                rows.read(key, start);
+                readNanos += System.nanoTime() - began;
+            }
+        }
+        commits++;
         changes.add(new Version(page, start, start + 1, value(PAGE_BYTES)));
         changes.add(new Version(score, start, start + 1, value(8)));
         for (int i = 0; i < 3; i++) {
