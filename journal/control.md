@@ -38,6 +38,12 @@ preferred leader was written straight into `replicas`, so requests went there be
 forward. A handover is now a `target` like any move. And a delta left out members that looked unchanged, though they had
 differed in a version that the sender skipped and the receiver held.
 
+The worst fault was found on real processes. `node remove` checked that each of the node's groups had a majority of live
+nodes. But live is not a quorum: with one node dead and another back from an empty disk, the removal was accepted, the
+only good copy was refused when it returned, and eight buckets were lost. Asking for a recent report from each group's
+leader would still leave a window until repair ends. Now a removal only marks the node as leaving, and it becomes final
+when no configuration names the node.
+
 One case was designed for rather than found. A child is born on its parent's voters, and the parent's report is the
 quickest way to learn of it. But if repair moves the parent between the split and that report, the report names the
 wrong voters, and the table would tell a real voter of the child to delete its replica. So when the parent has a

@@ -127,8 +127,10 @@ final class AdminCommands {
     static final class Remove extends OnNode {
         @Override
         int run(Admin admin) {
-            admin.remove(id);
-            System.out.println("node " + id + " is removed");
+            String state = admin.remove(id)
+                    ? "is removed"
+                    : "will be removed once its replicas are rebuilt: keep its disk until status no longer lists it";
+            System.out.println("node " + id + " " + state);
             return Exit.DONE;
         }
     }

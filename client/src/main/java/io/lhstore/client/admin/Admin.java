@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Administration, from {@link io.lhstore.client.Store#admin}. Under TLS, changes need an admin certificate. */
@@ -162,19 +163,36 @@ public final class Admin {
 
     /** Starts to move everything off a live node. {@link #status} shows the progress. */
     public void drain(int id) {
-        changeState(id, Member.State.DRAINING, AdminRequest.newBuilder().setDrain(id));
+        change(
+                id,
+                member -> member.getState() == Member.State.DRAINING,
+                AdminRequest.newBuilder().setDrain(id));
     }
 
-    /** Gives a node up for good. Its replicas are rebuilt elsewhere. */
-    public void remove(int id) {
-        changeState(id, Member.State.REMOVED, AdminRequest.newBuilder().setRemove(id));
+    /**
+     * Gives a node up. Its replicas are rebuilt elsewhere at once, and only then is it gone for good.
+     *
+     * @return false if they are still being rebuilt at the deadline; the removal then finishes by itself
+     */
+    public boolean remove(int id) {
+        change(id, Member::getLeaving, AdminRequest.newBuilder().setRemove(id));
+        try {
+            return cluster.patiently(() -> {
+                if (member(cluster.layout(), id).getState() != Member.State.REMOVED) {
+                    throw new UnavailableException("node " + id + " still holds replicas");
+                }
+                return true;
+            });
+        } catch (UnavailableException e) {
+            return false;
+        }
     }
 
-    private void changeState(int id, Member.State state, AdminRequest.Builder request) {
+    private void change(int id, Predicate<Member> recorded, AdminRequest.Builder request) {
         cluster.patiently(() -> {
             Member member = member(cluster.layout(), id);
-            if (member.getState() == state) {
-                return state;
+            if (recorded.test(member)) {
+                return member;
             }
             try {
                 order(null, request);

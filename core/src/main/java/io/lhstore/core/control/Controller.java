@@ -55,7 +55,7 @@ public final class Controller {
         systemGroups = new SystemGroups(plan, roster, settings);
         balancer = new Balancer(plan, ring, placer, splitter, settings);
         leaderBalancer = new LeaderBalancer(plan, ring, placer, splitter, settings);
-        retirement = new Retirement(plan, roster, settings);
+        retirement = new Retirement(plan, roster);
         plan.index(BUCKETS_INDEXED_PER_TICK);
     }
 
@@ -80,7 +80,10 @@ public final class Controller {
         if (!plan.ready()) {
             return Response.newBuilder().setCode(Response.Code.RETRY).setDetail("the control group has a new leader");
         }
-        return request.hasDrain() ? retirement.drain(request.getDrain()) : retirement.remove(request.getRemove());
+        String objection = retirement.grant(request);
+        return objection == null
+                ? Response.newBuilder()
+                : Response.newBuilder().setCode(Response.Code.INVALID).setDetail(objection);
     }
 
     /** To be called every tick. A returned delta must apply before the next call, or this controller be dropped. */
@@ -98,6 +101,7 @@ public final class Controller {
             placer.survey();
         }
         facts.record();
+        retirement.removeEmptied();
         splitter.order(ring.hosts().size());
         if (now >= nextBalance) {
             nextBalance = now + 2 * passMillis;

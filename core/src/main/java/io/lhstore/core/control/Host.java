@@ -55,7 +55,7 @@ final class Host {
 
     /** Being emptied, or given up, by an operator. */
     boolean retired() {
-        return removed() || member.getState() == Member.State.DRAINING;
+        return removed() || member.getLeaving() || member.getState() == Member.State.DRAINING;
     }
 
     /** Whether bucket replicas may stay here. */

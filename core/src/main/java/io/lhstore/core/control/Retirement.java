@@ -1,15 +1,11 @@
 package io.lhstore.core.control;
 
-import io.lhstore.core.settings.Setting;
-import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Placement;
-import io.lhstore.protocol.wire.Response;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -18,60 +14,51 @@ import org.jspecify.annotations.Nullable;
 final class Retirement {
     private final Plan plan;
     private final Roster roster;
-    private final long reportMillis;
-    private final Map<Integer, Long> removalAskedAt = new HashMap<>();
 
-    Retirement(Plan plan, Roster roster, Settings settings) {
-        reportMillis = settings.get(Setting.REPORT_MILLIS);
+    Retirement(Plan plan, Roster roster) {
         this.plan = plan;
         this.roster = roster;
     }
 
-    Response.Builder drain(int id) {
-        return answer(retire(id, Member.State.DRAINING));
-    }
-
-    /** A node that was stopped a moment ago still counts as live, so the refusal waits until it has been heard again. */
-    Response.Builder remove(int id) {
-        Host host = roster.find(id);
-        if (host != null && host.live && !held(host).isEmpty()) {
-            long askedAt = removalAskedAt.computeIfAbsent(id, unused -> plan.now());
-            if (host.heardAt <= askedAt + reportMillis) {
-                return Response.newBuilder()
-                        .setCode(Response.Code.RETRY)
-                        .setDetail("node " + id + " may still be alive");
-            }
-        }
-        removalAskedAt.remove(id);
-        return answer(retire(id, Member.State.REMOVED));
-    }
-
-    private static Response.Builder answer(@Nullable String objection) {
-        return objection == null
-                ? Response.newBuilder()
-                : Response.newBuilder().setCode(Response.Code.INVALID).setDetail(objection);
-    }
-
-    /** Returns why the node cannot take that state, or null once it has it. */
-    private @Nullable String retire(int id, Member.State state) {
+    /** Returns why the request is refused, or null once it is granted. */
+    @Nullable
+    String grant(AdminRequest request) {
+        int id = request.hasDrain() ? request.getDrain() : request.getRemove();
         Host host = roster.find(id);
         if (host == null) {
             return "there is no node " + Integer.toUnsignedString(id);
         }
-        if (host.member.getState() == state) {
+        if (host.removed() || host.member.getLeaving()) {
+            return request.hasDrain() ? "node " + id + " has been removed" : null;
+        }
+        if (request.hasDrain() && host.retired()) {
             return null;
         }
-        if (host.removed()) {
-            return "node " + id + " has been removed";
-        }
         String objection = shortage(host);
-        if (objection == null && state == Member.State.REMOVED) {
+        if (objection == null && request.hasRemove()) {
             objection = needed(host);
         }
-        if (objection == null) {
-            roster.setState(host, state);
+        if (objection == null && request.hasDrain()) {
+            roster.setState(host, Member.State.DRAINING);
+        } else if (objection == null) {
+            roster.setLeaving(host);
         }
         return objection;
+    }
+
+    /**
+     * A removed node can never return, and live nodes are not always a quorum: one may have restarted, or lost its
+     * disk. So the only proof that a group can do without a node is that it has committed a configuration without it.
+     */
+    void removeEmptied() {
+        for (Host host : roster.all()) {
+            if (host.member.getLeaving()
+                    && !host.removed()
+                    && host.buckets.isEmpty()
+                    && held(host).isEmpty()) {
+                roster.setState(host, Member.State.REMOVED);
+            }
+        }
     }
 
     private @Nullable String shortage(Host leaving) {

@@ -81,7 +81,10 @@ final class Roster {
         host.heardAt = now;
         host.oldestView = report.getOldestView();
         host.diskFull = report.getDiskFull();
-        Member described = sender.toBuilder().setState(host.member.getState()).build();
+        Member described = sender.toBuilder()
+                .setState(host.member.getState())
+                .setLeaving(host.member.getLeaving())
+                .build();
         if (!described.equals(host.member)) {
             edit(host, described);
         }
@@ -100,6 +103,8 @@ final class Roster {
             }
             if (!host.retired()) {
                 setState(host, host.live ? Member.State.UP : Member.State.DOWN);
+            } else if (host.member.getLeaving() && !host.removed()) {
+                setState(host, host.live ? Member.State.DRAINING : Member.State.DOWN);
             }
         }
     }
@@ -116,6 +121,10 @@ final class Roster {
                 byAddress.remove(host.member.getAddress());
             }
         }
+    }
+
+    void setLeaving(Host host) {
+        edit(host, host.member.toBuilder().setLeaving(true).build());
     }
 
     private void edit(Host host, Member member) {

@@ -55,6 +55,14 @@ final class TableRules {
                 group.homeVersion = change.getVersion();
             }
         }
+        for (Member member : change.getMembersList()) {
+            require(
+                    member.getState() != Member.State.REMOVED
+                            || file.slots.stream()
+                                    .noneMatch(group -> group != null && group.voters.contains(member.getId())),
+                    "a voter is removed for good",
+                    member);
+        }
         for (int bucket = layout.buckets(); bucket < change.getBuckets(); bucket++) {
             require(file.find(bucket) != null, "the image has a bucket that does not exist", bucket);
         }

@@ -64,11 +64,7 @@ class ControllerTest {
     }
 
     private Response remove(int node) {
-        Response response;
-        while ((response = cluster.admin(AdminRequest.newBuilder().setRemove(node))).getCode() == Response.Code.RETRY) {
-            cluster.run(100);
-        }
-        return response;
+        return cluster.admin(AdminRequest.newBuilder().setRemove(node));
     }
 
     private void assertEven(int nodes) {
@@ -179,11 +175,24 @@ class ControllerTest {
     }
 
     @Test
-    void aNodeCanBeRemovedAsSoonAsItIsStopped() {
+    void aRemovedNodeMayComeBackUntilItsReplicasAreRebuilt() {
         start(5, 64, 1);
         cluster.setAlive(4, false);
+        cluster.run(5000);
+        cluster.nodes.forEach(node -> node.refusesSnapshots = true);
         assertThat(remove(4).getCode()).isEqualTo(Response.Code.OK);
-        assertThat(cluster.runUntil(() -> held(4) == 0, 20_000)).isPositive();
+        cluster.run(5000);
+        cluster.failOver();
+        cluster.run(5000);
+        assertThat(cluster.layout.member(4).getState()).isEqualTo(Member.State.DOWN);
+
+        cluster.setAlive(4, true);
+        cluster.run(1000);
+        assertThat(cluster.layout.member(4).getState()).isEqualTo(Member.State.DRAINING);
+        cluster.nodes.forEach(node -> node.refusesSnapshots = false);
+        settle();
+        assertThat(held(4)).isZero();
+        assertThat(cluster.layout.member(4).getState()).isEqualTo(Member.State.REMOVED);
     }
 
     @Test
