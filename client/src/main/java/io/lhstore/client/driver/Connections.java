@@ -2,6 +2,7 @@ package io.lhstore.client.driver;
 
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.net.Address;
+import io.lhstore.client.net.FrameDecoder;
 import io.lhstore.client.net.Tls;
 import io.lhstore.client.net.Transport;
 import io.lhstore.protocol.wire.Frame;
@@ -56,6 +57,7 @@ final class Connections implements io.lhstore.client.engine.Transport {
         private final List<Frame> untilConnected = new ArrayList<>();
         private @Nullable ChannelFuture connecting;
         private boolean connected;
+        private boolean readWholeFrame;
 
         Connection(String address) {
             super(Frame.class, false);
@@ -94,7 +96,17 @@ final class Connections implements io.lhstore.client.engine.Transport {
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+            readWholeFrame = true;
             events.accept(engine -> engine.receive(address, frame));
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            FrameDecoder decoder = context.pipeline().get(FrameDecoder.class);
+            if (!readWholeFrame && decoder != null && decoder.heldBytes() > 0) {
+                events.accept(engine -> engine.receiving(address));
+            }
+            readWholeFrame = false;
         }
 
         @Override

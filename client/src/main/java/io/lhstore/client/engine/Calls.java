@@ -27,6 +27,9 @@ final class Calls {
     /** A live node answers within about a second, if only with RETRY. After this, the request was lost on the way. */
     private static final int LOST_MILLIS = 2500;
 
+    /** Data is given time to pass at this rate before it is sent again: on a slow link, copies only slow each other. */
+    private static final int SLOWEST_BYTES_PER_MILLI = 2000;
+
     private static final int GOODBYE_MILLIS = 1000;
 
     private final Timers timers;
@@ -236,10 +239,10 @@ final class Calls {
     }
 
     private void checkOn(Call call, Peer peer) {
-        long waited = timers.now() - call.sentAt;
+        long waited = timers.now() - Math.max(call.sentAt + call.bytes / SLOWEST_BYTES_PER_MILLI, peer.streamedAt);
         if (peer.suspect && waited >= HELD_MILLIS && !router.choose(call).suspect) {
             leaveSuspect(call, peer, true);
-        } else if (waited >= LOST_MILLIS) {
+        } else if (waited >= LOST_MILLIS + peer.waitingBytes / SLOWEST_BYTES_PER_MILLI) {
             call.rotation++;
             retry(call, true);
         }

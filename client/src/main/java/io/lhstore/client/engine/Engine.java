@@ -58,6 +58,13 @@ public final class Engine {
         calls.receive(peers.at(address), frame);
     }
 
+    /** Part of a frame has come, so the node is alive however long the rest takes. */
+    public void receiving(String address) {
+        Peer peer = peers.at(address);
+        peers.heard(peer);
+        peer.streamedAt = timers.now();
+    }
+
     /** The connection broke, or could not be made. What was sent on it may or may not have arrived. */
     public void disconnected(String address, String reason) {
         calls.disconnected(peers.at(address), reason);

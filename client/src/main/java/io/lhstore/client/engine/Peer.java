@@ -17,6 +17,8 @@ final class Peer {
 
     long pingedAt = Long.MIN_VALUE;
     long usedAt;
+    /** When part of a long frame last came from it. Other answers may be queued behind that. */
+    long streamedAt = Long.MIN_VALUE;
     /** It hung up or fell silent, and has not been heard since. */
     boolean suspect;
     /** Why it is suspect. */

@@ -66,6 +66,29 @@ class RoutingTest {
     }
 
     @Test
+    void aLongAnswerOnASlowLinkIsNotAskedForAgain() {
+        get("a");
+        script.expect("1 get a");
+        script.paused.add(1);
+        for (int i = 0; i < 40; i++) {
+            script.pass(100);
+            script.engine.receiving("1");
+        }
+        script.expect();
+    }
+
+    @Test
+    void aPageThatANodeCouldNotReadInTimeShrinks() {
+        Request.Builder scan =
+                Engine.request(key("a"), 1).setScan(Request.Scan.newBuilder().setLimit(4096));
+        script.engine.call(null, scan.build(), 5000);
+        Sent first = script.expectOne("1 scan a");
+        script.pass(1000);
+        script.answer(first, forwarded(1, 0).setCode(Code.RETRY));
+        assertThat(script.expectOne("1 scan a").request().getScan().getLimit()).isEqualTo(1024);
+    }
+
+    @Test
     void theClientsOwnPauseIsNotBlamedOnTheNode() {
         get("a");
         script.expect("1 get a");
