@@ -28,11 +28,6 @@
       <version>1.23.2</version>
     </dependency>
     <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-simple</artifactId>
-      <scope>runtime</scope>
-    </dependency>
-    <dependency>
       <groupId>io.lhstore</groupId>
       <artifactId>lhstore-server</artifactId>
       <scope>test</scope>
