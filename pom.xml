@@ -349,7 +349,7 @@
             <version>3.11.2</version>
             <configuration>
               <doclint>all,-missing</doclint>
-              <excludePackageNames>io.lhstore.client.engine,io.lhstore.client.net,io.lhstore.protocol.*</excludePackageNames>
+              <excludePackageNames>io.lhstore.client.driver,io.lhstore.client.engine,io.lhstore.client.net,io.lhstore.protocol.*</excludePackageNames>
             </configuration>
             <executions>
               <execution>

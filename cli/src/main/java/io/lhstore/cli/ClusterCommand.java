@@ -98,7 +98,7 @@ final class ClusterCommand {
                         .toList());
             }
             cluster.up(options);
-            return cluster.size() + " nodes are serving. To use them:\n  export LHSTORE_CLUSTER=" + cluster.addresses()
+            return "the cluster is serving. To use it:\n  export LHSTORE_CLUSTER=" + cluster.addresses()
                     + cluster.tlsFolder("admin")
                             .map(files -> " LHSTORE_TLS=" + files)
                             .orElse("");
@@ -130,7 +130,7 @@ final class ClusterCommand {
         @Override
         String run(LocalCluster cluster) {
             cluster.down();
-            return cluster.size() + " nodes are stopped. The data stays in " + folder;
+            return "the cluster is stopped. The data stays in " + folder;
         }
     }
 

@@ -4,6 +4,7 @@ import io.lhstore.bench.BenchCommand;
 import io.lhstore.bench.chaos.ChaosCommand;
 import io.lhstore.cli.demo.DemoCommand;
 import io.lhstore.server.NodeCommand;
+import java.util.Arrays;
 import java.util.List;
 import picocli.AutoComplete;
 import picocli.CommandLine;
@@ -65,6 +66,11 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
+        // The JVM turns every undecodable byte into this one character, which would make different keys the same.
+        if (Arrays.stream(args).anyMatch(argument -> argument.contains("\uFFFD"))) {
+            String advice = "an argument is not UTF-8: give such bytes to txn as \"\\xNN\", or to put --file";
+            System.exit(new Exit(Exit.BAD_INPUT, advice).report());
+        }
         System.exit(commandLine(args.length == 0 ? "" : args[0]).execute(args));
     }
 

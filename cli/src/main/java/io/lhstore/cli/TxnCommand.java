@@ -60,6 +60,10 @@ final class TxnCommand implements Callable<Integer> {
                 out.flush();
                 String line = in.readLine();
                 if (line == null) {
+                    if (typed) {
+                        out.line("");
+                        out.flush();
+                    }
                     break;
                 }
                 try {

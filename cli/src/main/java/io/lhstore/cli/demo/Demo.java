@@ -29,8 +29,8 @@ final class Demo {
     private static final int NODES = 5;
     private static final int VICTIM = 1;
     private static final int SPLITS = 50;
-    /** Tiny, so that half a minute of crawling splits the file as weeks of it would. */
-    private static final long BUCKET_BYTES = 512 << 10;
+    /** Buckets are tiny, and in proportion to the load, so that new pages split the file two or three times a second. */
+    private static final long BUCKET_BYTES_PER_RATE = 80;
 
     private static final int WARM_UP_SECONDS = 5;
     private static final Duration ACT = Duration.ofSeconds(6);
@@ -49,7 +49,7 @@ final class Demo {
     /** Returns whether every check passed. */
     boolean run() throws IOException, InterruptedException {
         say("starting %d nodes, each a process of its own, with a file of one bucket in three replicas", NODES);
-        cluster.up(LocalCluster.Options.forTests().nodes(NODES).buckets(1).bucketBytes(BUCKET_BYTES));
+        cluster.up(LocalCluster.Options.forTests().nodes(NODES).buckets(1).bucketBytes(rate * BUCKET_BYTES_PER_RATE));
         // The second client hears of splits only as the LH* paper's clients do: by being forwarded.
         try (Store store = cluster.builder().connect();
                 Store stale = cluster.builder().hints(false).connect()) {

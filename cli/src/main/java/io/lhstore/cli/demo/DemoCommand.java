@@ -21,8 +21,8 @@ import picocli.CommandLine.Option;
         },
         footer = "  lhstore demo --rate 2000")
 public final class DemoCommand implements Callable<Integer> {
-    @Option(names = "--rate", paramLabel = "R", description = "Transactions a second. Default: 150 a core, up to 1000.")
-    int rate = Math.min(1000, 150 * Runtime.getRuntime().availableProcessors());
+    @Option(names = "--rate", paramLabel = "R", description = "Transactions a second. Default: 100 a core, up to 1000.")
+    int rate = Math.min(1000, 100 * Runtime.getRuntime().availableProcessors());
 
     private volatile boolean keepFolder;
 
