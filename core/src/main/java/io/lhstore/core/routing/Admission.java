@@ -38,15 +38,22 @@ public final class Admission {
     /** Counts the call as in progress. If it may not go on, answers it and returns false. */
     boolean enter(Call call) {
         Request request = call.request();
-        boolean starts = request.hasGet() || request.hasScan() || request.hasPrewrite() || request.hasTurn();
         boolean backlogged = request.hasPrewrite() && (valueBytes + context.backlogBytes() > backlogLimit || locksFull);
         requests++;
         valueBytes += request.getPrewrite().getValue().size();
-        if (backlogged || requests > (starts ? requestLimit : 2 * requestLimit)) {
+        if (backlogged || requests > limitFor(request)) {
             context.count(Counter.OVERLOAD_REFUSALS);
             call.reply(Code.OVERLOADED, "node " + context.self() + " is overloaded");
         }
         return !call.isAnswered();
+    }
+
+    /** Reads and turns wait for locks, so they must leave room for the prewrites that the locks' owners still need. */
+    private long limitFor(Request request) {
+        if (request.hasGet() || request.hasScan() || request.hasTurn()) {
+            return requestLimit;
+        }
+        return request.hasPrewrite() ? requestLimit * 3 / 2 : requestLimit * 2;
     }
 
     /** For a call that this node is about to serve itself. */

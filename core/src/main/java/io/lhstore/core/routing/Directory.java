@@ -93,9 +93,10 @@ public final class Directory {
         return owner;
     }
 
+    /** Also if it has moved, and some node may not know. */
     private boolean isMoving(int bucket) {
         Placement placement = context.layout.placement(bucket);
-        return placement != null && placement.getTargetCount() > 0;
+        return placement != null && (placement.getTargetCount() > 0 || placement.getVersion() > context.peers.oldestView());
     }
 
     private static boolean holds(Replica replica, long position) {

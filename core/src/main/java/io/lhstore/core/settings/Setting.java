@@ -31,7 +31,7 @@ public enum Setting {
     SNAPSHOT_BYTES_PER_SECOND(64L << 20),
     /** Snapshots that a node sends at once. It receives twice as many. */
     SNAPSHOTS_AT_ONCE(4),
-    /** Beyond this many requests in progress, reads and prewrites are refused. */
+    /** Beyond this many requests in progress, reads are refused; beyond half as many again, prewrites too. */
     REQUEST_LIMIT(50_000),
     /** Beyond this many bytes on their way to the disk, prewrites are refused. */
     BACKLOG_BYTES(128L << 20),
