@@ -38,15 +38,19 @@ final class Cluster {
     private final Settings settings;
     private final Supplier<Hardware> hardware;
     private final List<Host> hosts = new ArrayList<>();
+    private final int nodesPerMachine;
+    private final int zones;
     private final Durability durability = new Durability();
     private final List<Host> spared = new ArrayList<>();
 
-    Cluster(World world, Settings settings, Supplier<Hardware> hardware) {
+    Cluster(World world, Settings settings, Supplier<Hardware> hardware, int nodesPerMachine, int zones) {
         this.world = world;
         this.wires = new Wires(world);
         this.probe = new Probe(wires);
         this.dice = world.newDice();
         this.settings = settings;
+        this.nodesPerMachine = nodesPerMachine;
+        this.zones = zones;
         this.hardware = hardware;
         wires.tap(durability::sent);
     }
@@ -56,7 +60,8 @@ final class Cluster {
         int number = hosts.size() + 1;
         Member self = Member.newBuilder()
                 .setAddress(address(number))
-                .setMachine("machine-" + number)
+                .setMachine("machine-" + number / nodesPerMachine)
+                .setZone("zone-" + number / nodesPerMachine % zones)
                 .setRole(role)
                 .build();
         Host host = new Host(world, wires, self, this::seeds, settings, hardware.get());

@@ -49,7 +49,9 @@ final class Operator {
         Host asked = dice.pick(cluster.hosts());
         List<Member> members = List.copyOf(cluster.layout.members());
         Member member = members.stream()
-                .filter(any -> any.getState() != Member.State.REMOVED && mayRemove(any))
+                .filter(any -> any.getState() != Member.State.REMOVED
+                        && !any.getLeaving()
+                        && (mayRemove(any) || any.getState() == Member.State.DOWN))
                 .findFirst()
                 .orElseGet(() -> dice.pick(members));
         int choice = dice.between(1, 10);
@@ -62,8 +64,11 @@ final class Operator {
             cluster.world.note("operator", "removals asked for");
             cluster.admin(asked, AdminRequest.newBuilder().setRemove(member.getId()));
         } else if (cluster.spare(cluster.host(member.getId()))) {
-            cluster.world.note("operator", "drains asked for");
-            cluster.admin(asked, AdminRequest.newBuilder().setDrain(member.getId()));
+            // A node that is only down for a while may be given up too hastily.
+            boolean hasty = member.getState() == Member.State.DOWN;
+            cluster.world.note("operator", hasty ? "hasty removals asked for" : "drains asked for");
+            AdminRequest.Builder request = AdminRequest.newBuilder();
+            cluster.admin(asked, hasty ? request.setRemove(member.getId()) : request.setDrain(member.getId()));
         }
     }
 

@@ -37,7 +37,7 @@ record Scenario(
         long operationGap) {
 
     static Scenario draw(Dice dice) {
-        int replicas = dice.chance(0.12) ? 5 : 3;
+        int replicas = dice.chance(0.25) ? dice.oneOf(1, 2, 4, 5, 5, 5) : 3;
         List<Role> nodes = new ArrayList<>(Collections.nCopies(replicas + dice.oneOf(0, 0, 1, 1, 2, 3), Role.ANY));
         if (dice.chance(0.05)) {
             nodes.addAll(0, Collections.nCopies(3, Role.CONTROL));
@@ -46,6 +46,9 @@ record Scenario(
             nodes.add(Role.RELAY);
         }
         Set<Fault> faults = drawFaults(dice);
+        if (replicas < 3) {
+            faults.removeAll(DiskLoss.FAULTS);
+        }
         int length = dice.chance(0.02) ? 8 : 1;
         boolean flurry = dice.chance(0.4);
         int rows = (int) dice.scaled(4, 100);

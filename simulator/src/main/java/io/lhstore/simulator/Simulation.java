@@ -3,8 +3,11 @@ package io.lhstore.simulator;
 import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 
+import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Parameters;
+import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.simulator.world.Dice;
+import io.lhstore.simulator.world.FrameText;
 import io.lhstore.simulator.world.Hardware;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Latency;
@@ -35,7 +38,12 @@ public final class Simulation {
         this.scenario = scenarios.apply(dice);
         // Without faults, no disk is slow enough to cause an election.
         long slowest = scenario.faults().isEmpty() ? 30 * MILLI : dice.scaled(30 * MILLI, 300 * MILLI);
-        this.cluster = new Cluster(world, scenario.settings(), () -> Hardware.draw(dice, slowest));
+        this.cluster = new Cluster(
+                world,
+                scenario.settings(),
+                () -> Hardware.draw(dice, slowest),
+                dice.oneOf(1, 1, 1, 2),
+                dice.oneOf(1, 1, 2, 3));
     }
 
     public static Result run(long seed, @Nullable Consumer<String> trace) {
@@ -72,6 +80,9 @@ public final class Simulation {
 
         Workload workload = new Workload(cluster, scenario);
         Nemesis nemesis = new Nemesis(cluster, scenario, workload, usual);
+        if (scenario.faults().isEmpty()) {
+            cluster.wires.tap((from, to, frame) -> forbidTimeouts(frame));
+        }
         workload.start();
         nemesis.start();
         Operator operator = new Operator(cluster, scenario);
@@ -99,6 +110,17 @@ public final class Simulation {
                     world.counts().getOrDefault("node forwards_refused_third", 0L) == 0,
                     () -> "P4: a third forward was refused in a run without faults");
         }
+    }
+
+    /** An election by timeout is a stall that no split, move or hand-over may cause. */
+    private Frame forbidTimeouts(Frame frame) {
+        for (RaftMessage message : frame.getRaftList()) {
+            boolean afterInit = message.getTerm() == 1 && message.getGroup() < scenario.initialBuckets();
+            Violation.unless(
+                    message.getKind() != RaftMessage.Kind.PRE_VOTED || afterInit,
+                    () -> "a group lost its leader in a run without faults: " + FrameText.of(message));
+        }
+        return frame;
     }
 
     private void awaitRest() {

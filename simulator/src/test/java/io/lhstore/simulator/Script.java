@@ -57,7 +57,7 @@ abstract class Script {
     private int fillers;
 
     void start(int nodes, int buckets) {
-        cluster = new Cluster(world, settings, () -> Hardware.STEADY);
+        cluster = new Cluster(world, settings, () -> Hardware.STEADY, 1, 1);
         IntStream.range(0, controlNodes + nodes).forEach(i -> cluster.add(i < controlNodes ? Role.CONTROL : Role.ANY));
         cluster.init(Parameters.newBuilder()
                 .setReplicas(3)

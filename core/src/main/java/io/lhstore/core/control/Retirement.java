@@ -72,7 +72,9 @@ final class Retirement {
             return "without node %d, only %d live storage nodes would be left for %d replicas; add a node first"
                     .formatted(leaving.id, storage, replicas);
         }
-        int voters = Math.min(3, plan.get(Groups.CONTROL).getReplicasCount());
+        // A group that is growing will not shrink again.
+        Placement control = plan.get(Groups.CONTROL);
+        int voters = Math.min(3, Math.max(control.getReplicasCount(), control.getTargetCount()));
         if (rest.size() < voters && !held.isEmpty()) {
             return "without node %d, only %d live nodes would be left for a control group of %d; add a node first"
                     .formatted(leaving.id, rest.size(), voters);

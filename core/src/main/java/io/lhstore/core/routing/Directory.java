@@ -96,7 +96,8 @@ public final class Directory {
     /** Also if it has moved, and some node may not know. */
     private boolean isMoving(int bucket) {
         Placement placement = context.layout.placement(bucket);
-        return placement != null && (placement.getTargetCount() > 0 || placement.getVersion() > context.peers.oldestView());
+        return placement != null
+                && (placement.getTargetCount() > 0 || placement.getVersion() > context.peers.oldestView());
     }
 
     private static boolean holds(Replica replica, long position) {
