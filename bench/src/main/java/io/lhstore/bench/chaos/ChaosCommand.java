@@ -115,6 +115,8 @@ public final class ChaosCommand implements Callable<Integer> {
         journal.say("seed " + seed + ", " + nodes + " nodes in " + folder);
         try (Switchboard network = new Switchboard(history);
                 LocalCluster cluster = LocalCluster.at(folder)) {
+            // A paused node can't notice that this process has ended.
+            Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
             Map<Integer, String> proxies = new ConcurrentHashMap<>();
             cluster.up(LocalCluster.Options.forTests()
                     .nodes(nodes)
