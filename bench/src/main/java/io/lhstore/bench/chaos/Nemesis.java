@@ -44,7 +44,7 @@ final class Nemesis {
     private static final List<Fault> ON_TOP =
             List.of(Fault.KILL, Fault.KILL, Fault.PAUSE, Fault.ISOLATE, Fault.SPLIT_BRAIN, Fault.CUT_LINKS, Fault.MUTE);
     /** Each takes another port. */
-    private static final int MOST_NODES_ADDED = 20;
+    private static final int MOST_NODES_ADDED = 90;
 
     private static final int FRAMES_PER_LOSS = 300;
     private static final Duration FAILOVER = Duration.ofMillis(2500);
@@ -184,8 +184,7 @@ final class Nemesis {
         if (members.size() > firstSize) {
             Patience.awaitHealth(admin);
             forget(node);
-            awaitMember(node, "down", member -> member.state().equals("down"));
-            admin.remove(node);
+            remove(node);
             Patience.awaitHealth(admin);
         }
     }
@@ -193,9 +192,16 @@ final class Nemesis {
     private void retire(int node) {
         awaitMember(node, "empty", member -> member.up() && member.replicas() == 0);
         Patience.awaitHealth(admin);
-        admin.remove(node);
+        remove(node);
         forget(node);
         Patience.awaitHealth(admin);
+    }
+
+    private void remove(int node) {
+        if (!admin.remove(node)) {
+            throw new IllegalStateException(
+                    "stuck removing node " + node + ": " + admin.status().problems());
+        }
     }
 
     private void add() {
