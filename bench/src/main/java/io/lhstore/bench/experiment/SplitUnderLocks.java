@@ -9,18 +9,21 @@ import io.lhstore.client.Key;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.admin.Lock;
+import io.lhstore.client.admin.Status;
 import io.lhstore.client.testing.Crashes;
 import io.lhstore.server.LocalCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.DoubleAccumulator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
@@ -48,21 +51,32 @@ public final class SplitUnderLocks extends Experiment {
     @Option(names = "--rate", description = "Crawl transactions a second.")
     private double rate = 1000;
 
+    @Option(
+            names = "--drain",
+            description =
+                    "Cause the moves by draining three of six nodes, not by adding three, so that no JVM is cold.")
+    private boolean drain;
+
     private final Map<KeyGroup, Boolean> outcomes = new ConcurrentHashMap<>();
     private final DoubleAccumulator longestSeconds = new DoubleAccumulator(Math::max, 0);
     private final AtomicInteger failures = new AtomicInteger();
 
     @Override
     LocalCluster.Options shape() {
-        return super.shape().nodes(FIRST_NODES).buckets(FIRST_BUCKETS).bucketBytes(2 << 20);
+        return super.shape()
+                .nodes(drain ? FIRST_NODES + ADDED_NODES : FIRST_NODES)
+                .buckets(FIRST_BUCKETS)
+                .bucketBytes(2 << 20);
     }
 
     @Override
     void conduct(Lab lab) {
         Crawl crawl = lab.loadedCrawl(Dataset.crawl(1000));
         Run load = lab.startLoad(crawl, rate);
-        Set<Integer> firstNodes =
-                lab.admin.status().nodes().stream().map(node -> node.id()).collect(Collectors.toSet());
+        Set<Integer> firstNodes = lab.admin.status().nodes().stream()
+                .limit(FIRST_NODES)
+                .map(Status.Node::id)
+                .collect(Collectors.toSet());
         var release = new CompletableFuture<Void>();
         List<CompletableFuture<Void>> owners = new ArrayList<>();
         try (Store patient =
@@ -83,13 +97,7 @@ public final class SplitUnderLocks extends Experiment {
             IntStream.range(0, PASSERS).forEach(passer -> owners.add(inBackground(() -> pass(lab, passer, release))));
 
             lab.growTo(LAST_BUCKETS, PATIENCE);
-            IntStream.range(0, ADDED_NODES).forEach(_ -> lab.cluster.add());
-            lab.await(
-                    "the new nodes have their share",
-                    PATIENCE,
-                    status -> status.moving() == 0
-                            && status.nodes().size() == FIRST_NODES + ADDED_NODES
-                            && status.nodes().stream().allMatch(node -> node.leaders() > 0));
+            move(lab, firstNodes);
             scoreTravel(lab, before, heldLocks(lab), firstNodes);
             release.complete(null);
             owners.forEach(CompletableFuture::join);
@@ -104,6 +112,22 @@ public final class SplitUnderLocks extends Experiment {
                 failures.get() + measured.total().failed() + measured.total().dropped());
         lab.score.atMost("longest step of an owner, ms", longestSeconds.get() * 1000, 250);
         lab.score.atMost("longest crawl transaction, ms", measured.total().maxMillis(), 250);
+    }
+
+    private void move(Lab lab, Set<Integer> firstNodes) {
+        Predicate<Status.Node> done;
+        if (drain) {
+            firstNodes.forEach(lab.admin::drain);
+            done = node -> firstNodes.contains(node.id()) == (node.replicas() == 0);
+        } else {
+            IntStream.range(0, ADDED_NODES).forEach(_ -> lab.cluster.add());
+            done = node -> node.leaders() > 0;
+        }
+        lab.await(
+                "the buckets have moved",
+                PATIENCE,
+                status -> status.moving() == 0
+                        && status.nodes().stream().filter(done).count() == FIRST_NODES + ADDED_NODES);
     }
 
     private void pass(Lab lab, int passer, CompletableFuture<Void> release) {
@@ -162,9 +186,11 @@ public final class SplitUnderLocks extends Experiment {
         Map<Integer, Long> travellers = after.values().stream()
                 .filter(lock ->
                         before.containsKey(lock.key()) && before.get(lock.key()).bucket() != lock.bucket())
-                .filter(lock -> !firstNodes.contains(lock.node()))
+                .filter(lock -> !firstNodes.contains(lock.node())
+                        && firstNodes.contains(
+                                Objects.requireNonNull(before.get(lock.key())).node()))
                 .collect(Collectors.groupingBy(Lock::bucket, Collectors.counting()));
-        lab.score.atLeast("children, split off under locks, that a new node now leads", travellers.size(), 1);
+        lab.score.atLeast("children, split off under locks, that moved to another leader", travellers.size(), 1);
         lab.score.atLeast(
                 "locks held throughout in the fullest of them",
                 (double) travellers.values().stream()
