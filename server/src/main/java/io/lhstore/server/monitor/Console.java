@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The data behind the console page. The node asks the cluster as any client would, and only while somebody looks. */
 final class Console implements AutoCloseable {
     private static final ObjectMapper JSON = new ObjectMapper();
-    private static final int LOCKS = 20;
+    private static final int LOCKS = 10;
     private static final int MOVES = 2000;
     /** Every view asks every node, so viewers share one. */
     private static final long FRESH_NANOS = Duration.ofSeconds(1).toNanos();

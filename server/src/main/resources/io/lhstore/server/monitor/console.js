@@ -105,7 +105,7 @@ function draw(view) {
     html('span', { class: node.up && !node.diskFull ? 'good' : 'bad' },
       !node.up ? 'down' : node.diskFull ? 'disk full' : node.state.toLowerCase()),
     number(node.replicas), number(node.leaders), size(node.bytes)]));
-  table('moves', view.moves.slice(0, 20).map(move => [move.bucket, move.from.join(', '), move.to.join(', ')]));
+  table('moves', view.moves.slice(0, 10).map(move => [move.bucket, move.from.join(', '), move.to.join(', ')]));
   table('locks', view.locks.map(lock => [`${number(lock.ageMillis)} ms`, lock.bucket, lock.key, lock.primary]));
 }
 

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -50,6 +52,28 @@ class WorkersTest {
             workers.run(lane, () -> "quick", slow::complete);
         });
         await().untilAsserted(() -> assertThat(events).containsExactly("quick"));
+    }
+
+    @Test
+    void aThreadHasOneLargeResultAtATime() {
+        AtomicInteger unflushed = new AtomicInteger();
+        AtomicInteger delivered = new AtomicInteger();
+        onLoop(() -> {
+            loop.endTurnsWith(() -> unflushed.addAndGet(-delivered.getAndSet(0)), nanos -> {});
+            for (int i = 0; i < 50; i++) {
+                workers.run(
+                        Lane.READ,
+                        () -> {
+                            events.add(unflushed.incrementAndGet());
+                            return new byte[1 << 20];
+                        },
+                        value -> delivered.incrementAndGet());
+            }
+            // A busy loop, which the threads would run ahead of.
+            LockSupport.parkNanos(200_000_000);
+        });
+        await().until(() -> events.size() == 50);
+        assertThat(events).isSubsetOf(1, 2);
     }
 
     @Test
