@@ -5,6 +5,10 @@ public final class Limits {
     public static final int ROW_BYTES = 8 << 10;
     public static final int COLUMN_BYTES = 8 << 10;
     public static final int VALUE_BYTES = 8 << 20;
+
+    /** As it is sent and stored, a value has one more byte, which says whether it is compressed. */
+    public static final int STORED_VALUE_BYTES = VALUE_BYTES + 1;
+
     public static final int TRANSACTION_KEYS = 100_000;
     public static final long TRANSACTION_BYTES = 64L << 20;
 

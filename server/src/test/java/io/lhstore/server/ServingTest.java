@@ -181,7 +181,7 @@ class ServingTest {
     void nodesCheckWhatTheClientLibraryWouldHave() {
         Key key = write("checked", 1, OLD).getFirst();
         Request.Prewrite.Builder prewrite = Request.Prewrite.newBuilder().setPrimary(key.encoded());
-        ByteString oversized = ByteString.copyFrom(new byte[Limits.VALUE_BYTES + 1]);
+        ByteString oversized = ByteString.copyFrom(new byte[Limits.STORED_VALUE_BYTES + 1]);
         List<Request.Builder> bad = List.of(
                 Request.newBuilder()
                         .setKey(key.encoded())

@@ -111,8 +111,11 @@ public final class BlockingTransaction implements Transaction {
         Map<Key, byte[]> found = new LinkedHashMap<>();
         int read = 0;
         for (Key key : wanted) {
-            Optional<ByteString> value = own.containsKey(key.encoded()) ? own.get(key.encoded()) : stored.get(read++);
-            Objects.requireNonNull(value).ifPresent(bytes -> found.put(key, bytes.toByteArray()));
+            Optional<ByteString> written = own.get(key.encoded());
+            Optional<byte[]> value = own.containsKey(key.encoded())
+                    ? Objects.requireNonNull(written).map(ByteString::toByteArray)
+                    : stored.get(read++).map(Packing::unpack);
+            value.ifPresent(bytes -> found.put(key, bytes));
         }
         return found;
     }
@@ -196,6 +199,7 @@ public final class BlockingTransaction implements Transaction {
     private <T> CompletableFuture<T> end(Supplier<CompletableFuture<T>> commit) {
         checkOpen();
         ended = true;
+        writes.encode(Packing::pack);
         return driver.submit(engine -> commit.get());
     }
 

@@ -67,19 +67,16 @@ final class Listing extends Spliterators.AbstractSpliterator<Entry> {
                 stored = null;
             }
             if (next != null && order < 0) {
-                action.accept(entry(next.getKey(), next.getValue()));
+                action.accept(new Entry(Key.decode(next.getKey()), Packing.unpack(next.getValue())));
                 return true;
             }
             Map.Entry<ByteString, Optional<ByteString>> written = own.remove();
             if (written.getValue().isPresent()) {
-                action.accept(entry(written.getKey(), written.getValue().get()));
+                action.accept(new Entry(
+                        Key.decode(written.getKey()), written.getValue().get().toByteArray()));
                 return true;
             }
         }
-    }
-
-    private static Entry entry(ByteString key, ByteString value) {
-        return new Entry(Key.decode(key), value.toByteArray());
     }
 
     private Response.@Nullable Entry nextStored() {

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /**
  * A transaction's buffered writes, by encoded key. They belong to the caller's thread until it commits them. A write
@@ -24,6 +25,11 @@ public final class Writes {
 
     public void delete(ByteString key) {
         write(key, Optional.empty());
+    }
+
+    /** Puts the values in the form that is sent. The limits applied to them as they were given. */
+    public void encode(UnaryOperator<ByteString> encoding) {
+        values.replaceAll((key, value) -> value.map(encoding));
     }
 
     /** In key order. An empty value is a deletion. */

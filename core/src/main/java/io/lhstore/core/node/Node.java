@@ -116,7 +116,7 @@ public final class Node {
         if (membership.isMember()) {
             checkpoints.syncLog();
         }
-        context.outbox.flush(context.self(), admission.isDiskFull());
+        context.outbox.flush(context.self(), admission.isDiskFull(), admission.isStrained());
     }
 
     public NodeInfo inspect(Request.Inspect what) {
@@ -133,7 +133,7 @@ public final class Node {
     }
 
     private void receiveFromPeer(int from, Frame frame) {
-        context.peers.heard(from, frame.getDiskFull(), context.now());
+        context.peers.heard(from, frame.getDiskFull(), frame.getStrained(), context.now());
         frame.getRaftList().forEach(message -> replicas.receive(from, message));
         frame.getResponsesList().forEach(router::answered);
         frame.getRequestsList().forEach(request -> router.fromPeer(from, request));

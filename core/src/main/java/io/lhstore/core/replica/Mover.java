@@ -74,7 +74,9 @@ final class Mover {
             shrink(replica, leader, placement, wanted);
         } else if (isSplitOrdered(replica, placement)) {
             split(replica);
-        } else if (wanted.getFirst() != context.self() && leader.isHealthy(wanted.getFirst())) {
+        } else if (wanted.getFirst() != context.self()
+                && leader.isHealthy(wanted.getFirst())
+                && !context.peers.isStrained(wanted.getFirst(), context.now())) {
             handOver(replica, leader, placement, wanted.getFirst());
         }
     }

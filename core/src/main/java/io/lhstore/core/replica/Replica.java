@@ -270,15 +270,20 @@ public final class Replica {
     private void beginTenure(Leader current) {
         Tenure beginning = new Tenure(this, current, context);
         tenure = beginning;
-        // Followers keep no copy of recent writes, so the rows must show them all first.
-        beginning.afterWritten(() -> {
+        Runnable open = () -> {
             if (machine != null) {
                 service = machine.serve(beginning);
                 reroute();
                 replicas.reshaped(this);
             }
-        });
-        context.rows.hurry();
+        };
+        if (Groups.isBucket(group)) {
+            // Followers keep no copy of recent writes, so the rows must show them all first.
+            beginning.afterWritten(open);
+            context.rows.hurry();
+        } else {
+            open.run();
+        }
     }
 
     private void endTenure() {

@@ -12,6 +12,7 @@ public final class Admission {
     private final Context context;
     private final long requestLimit;
     private final long backlogLimit;
+    private final long warmUpMillis;
     private long requests;
     private long valueBytes;
     private boolean diskFull;
@@ -21,10 +22,16 @@ public final class Admission {
         this.context = context;
         requestLimit = context.settings.get(Setting.REQUEST_LIMIT);
         backlogLimit = context.settings.get(Setting.BACKLOG_BYTES);
+        warmUpMillis = 3 * context.settings.get(Setting.ELECTION_MILLIS);
     }
 
     public boolean isDiskFull() {
         return diskFull;
+    }
+
+    /** A new leader serves only once its rows are written, and slowly while its code is cold. */
+    public boolean isStrained() {
+        return context.now() < warmUpMillis || context.backlogBytes() > backlogLimit / 16;
     }
 
     public void observeFreeSpace(long bytes) {

@@ -39,7 +39,7 @@ final class Validation {
         if (request.hasPrewrite() && !Keys.isValid(request.getPrewrite().getPrimary())) {
             return "the primary key is malformed";
         }
-        if (request.getPrewrite().getValue().size() > Limits.VALUE_BYTES) {
+        if (request.getPrewrite().getValue().size() > Limits.STORED_VALUE_BYTES) {
             return "the value is over " + Limits.VALUE_BYTES + " bytes";
         }
         long commit = request.getCommit().getCommit();

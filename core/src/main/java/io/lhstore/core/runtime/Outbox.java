@@ -81,7 +81,7 @@ public final class Outbox {
         draft.frame.addResponses(response);
     }
 
-    public void flush(int self, boolean diskFull) {
+    public void flush(int self, boolean diskFull, boolean strained) {
         for (Draft draft : drafts) {
             Frame frame = draft.frame
                     .setCluster(layout.parameters().getCluster())
@@ -89,6 +89,7 @@ public final class Outbox {
                     .setBuckets(layout.buckets())
                     .setTableVersion(layout.version())
                     .setDiskFull(diskFull)
+                    .setStrained(strained)
                     .build();
             if (draft.address != null) {
                 network.send(draft.address, frame);

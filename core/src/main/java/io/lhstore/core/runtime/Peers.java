@@ -8,9 +8,11 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 /** What this node has lately seen of the others. All of it is a hint. */
 public final class Peers {
     private static final long MEMORY_MILLIS = 3000;
+    private static final long STRAIN_MILLIS = 300;
 
     private final Int2LongMap heardAt = new Int2LongOpenHashMap();
     private final Int2LongMap suspectUntil = new Int2LongOpenHashMap();
+    private final Int2LongMap strainedUntil = new Int2LongOpenHashMap();
     private final IntSet full = new IntOpenHashSet();
     private long oldestView;
 
@@ -23,7 +25,10 @@ public final class Peers {
         oldestView = Math.max(oldestView, version);
     }
 
-    public void heard(int node, boolean diskFull, long now) {
+    public void heard(int node, boolean diskFull, boolean strained, long now) {
+        if (strained) {
+            strainedUntil.put(node, now + STRAIN_MILLIS);
+        }
         heardAt.put(node, now);
         suspectUntil.remove(node);
         if (diskFull) {
@@ -44,6 +49,10 @@ public final class Peers {
 
     public boolean isSuspect(int node, long now) {
         return now < suspectUntil.get(node);
+    }
+
+    public boolean isStrained(int node, long now) {
+        return now < strainedUntil.get(node);
     }
 
     public boolean anyFull() {

@@ -1,0 +1,54 @@
+package io.lhstore.client.driver;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.lhstore.protocol.Limits;
+import java.nio.ByteBuffer;
+import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Factory;
+import net.jpountz.lz4.LZ4SafeDecompressor;
+
+/**
+ * Values as nodes hold them: a byte that says how, then the value itself, or its length and an LZ4 block. Compressing
+ * here, once, saves those bytes on the network and on the disk of every replica.
+ */
+final class Packing {
+    private static final byte PLAIN = 0;
+    private static final byte LZ4 = 1;
+    private static final int LZ4_HEADER_BYTES = 1 + Integer.BYTES;
+    private static final int SMALLEST_COMPRESSED = 256;
+    private static final LZ4Compressor COMPRESSOR = LZ4Factory.safeInstance().fastCompressor();
+    private static final LZ4SafeDecompressor DECOMPRESSOR =
+            LZ4Factory.safeInstance().safeDecompressor();
+
+    private Packing() {}
+
+    static ByteString pack(ByteString value) {
+        int size = value.size();
+        if (size >= SMALLEST_COMPRESSED) {
+            byte[] packed = new byte[LZ4_HEADER_BYTES + COMPRESSOR.maxCompressedLength(size)];
+            ByteBuffer.wrap(packed).put(LZ4).putInt(size);
+            int length = LZ4_HEADER_BYTES + COMPRESSOR.compress(value.toByteArray(), 0, size, packed, LZ4_HEADER_BYTES);
+            if (length < size - size / 16) {
+                return UnsafeByteOperations.unsafeWrap(packed, 0, length);
+            }
+        }
+        ByteBuffer plain = ByteBuffer.allocate(1 + size).put(PLAIN);
+        value.copyTo(plain);
+        return UnsafeByteOperations.unsafeWrap(plain.array());
+    }
+
+    static byte[] unpack(ByteString stored) {
+        if (!stored.isEmpty() && stored.byteAt(0) == PLAIN) {
+            return stored.substring(1).toByteArray();
+        }
+        byte[] packed = stored.toByteArray();
+        int size = packed.length > LZ4_HEADER_BYTES && packed[0] == LZ4
+                ? ByteBuffer.wrap(packed).getInt(1)
+                : -1;
+        if (size < 0 || size > Limits.VALUE_BYTES) {
+            throw new IllegalStateException("a stored value is in a form that this client does not know");
+        }
+        return DECOMPRESSOR.decompress(packed, LZ4_HEADER_BYTES, packed.length - LZ4_HEADER_BYTES, size);
+    }
+}
