@@ -18,7 +18,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
@@ -31,6 +30,7 @@ public final class DataFolder implements AutoCloseable {
 
     private static final int VERSION = 1;
     private static final String LOCK = "lhstore.lock";
+    private static final String BALLAST = "ballast";
     private static final String CURRENT = "current";
     private static final String CREATING = "creating";
     private static final String DAMAGED = "damaged";
@@ -39,11 +39,6 @@ public final class DataFolder implements AutoCloseable {
 
     private static final Pattern ANY_FORMAT = Pattern.compile("lhstore data format (\\d+)\n(.*)", Pattern.DOTALL);
     private static final Pattern SALT = Pattern.compile("salt (\\p{XDigit}{16}) \\1\n");
-
-    /** A file that gives up its space when the node has to start on a full disk: starting writes a little. */
-    private static final String BALLAST = "ballast";
-
-    private static final long MAX_BALLAST_BYTES = 32 << 20;
 
     private final Lock lock;
     private final boolean wasEmpty;
@@ -56,22 +51,12 @@ public final class DataFolder implements AutoCloseable {
         Path current = lock.folder.resolve(CURRENT);
         wasEmpty = !Files.exists(current);
         disk = new Disk(lock.folder);
-        Path ballast = lock.folder.resolve(BALLAST);
-        long ballastBytes = Math.min(memoryBytes / 16, MAX_BALLAST_BYTES);
-        if (disk.freeBytes() < MAX_BALLAST_BYTES) {
-            Files.deleteIfExists(ballast);
-        }
+        Ballast.adjust(lock.folder.resolve(BALLAST), memoryBytes, disk);
         if (wasEmpty) {
             create(lock.folder, memoryBytes, disk);
         }
         Disk.sync(lock.folder);
         log = new SegmentedLog(current.resolve(LOG), readSalt(current), disk);
-        if (disk.freeBytes() > 2 * MAX_BALLAST_BYTES && !Files.exists(ballast)) {
-            // Random, since a file system may store zeros in no space at all.
-            byte[] noise = new byte[(int) ballastBytes];
-            new SplittableRandom().nextBytes(noise);
-            Files.write(ballast, noise);
-        }
         rows = RocksRows.open(current, memoryBytes, disk);
     }
 

@@ -25,8 +25,8 @@ class Disk {
 
     private static final Logger LOG = LoggerFactory.getLogger(Disk.class);
     private static final long SPACE_POLL_MILLIS = 200;
-
     private static final long FULL_BELOW_BYTES = 1 << 20;
+    private static final int PIECE_BYTES = 1 << 20;
 
     private final Path folder;
     private final FileStore store;
@@ -100,9 +100,11 @@ class Disk {
     /** Fills the buffer from its start, or as much of it as the file has, and flips it. */
     static ByteBuffer read(FileChannel file, long offset, ByteBuffer into) throws IOException {
         while (into.hasRemaining()) {
-            if (file.read(into, offset + into.position()) < 0) {
+            int read = file.read(piece(into), offset + into.position());
+            if (read < 0) {
                 break;
             }
+            into.position(into.position() + read);
         }
         return into.flip();
     }
@@ -110,9 +112,15 @@ class Disk {
     /** Writes the buffer from its start, and returns its length. */
     static int write(FileChannel file, long offset, ByteBuffer bytes) throws IOException {
         while (bytes.hasRemaining()) {
-            file.write(bytes, offset + bytes.position());
+            bytes.position(bytes.position() + file.write(piece(bytes), offset + bytes.position()));
         }
         return bytes.limit();
+    }
+
+    /** The JDK copies a heap buffer through a direct one of the same size, which the thread then keeps. */
+    private static ByteBuffer piece(ByteBuffer bytes) {
+        return bytes.slice(
+                bytes.position(), bytes.isDirect() ? bytes.remaining() : Math.min(bytes.remaining(), PIECE_BYTES));
     }
 
     /** Makes a file's contents, or a folder's names, durable. */

@@ -22,9 +22,11 @@ final class History implements AutoCloseable {
     private final Clears clears;
     private final ValueLog values;
     private final NewestCache cache;
+    private final KeyFilter filter;
     private final View newest = new View(View.NEWEST, null);
 
-    History(Database database, Staging staging, Clears clears, ValueLog values, NewestCache cache) {
+    History(Database database, Staging staging, Clears clears, ValueLog values, NewestCache cache, KeyFilter filter) {
+        this.filter = filter;
         this.cache = cache;
         this.database = database;
         this.staging = staging;
@@ -37,10 +39,26 @@ final class History implements AutoCloseable {
         return newest(key, true);
     }
 
-    /** For the collector, whose keys are not worth a place in the cache. */
+    /** For the writer and the cleaner, whose keys are not worth a place in the cache. */
     @Nullable
     Stored peek(ByteString key) throws RocksDBException {
         return newest(key, false);
+    }
+
+    /** Brings what {@link #written} will need into the processor's cache. The result means nothing. */
+    long touch(FlatKey key) {
+        return filter.touch(key) + cache.touch(key);
+    }
+
+    /** To be called for each version that is staged. The cleaner will ask for every key that had a large value. */
+    void written(FlatKey key, ByteBuffer value, boolean isLarge) {
+        // In this order, a reader that the filter misled holds a ticket that the cache refuses.
+        filter.add(key);
+        cache.written(key, value.array(), value.limit(), isLarge);
+    }
+
+    void cleared() {
+        cache.clear();
     }
 
     private @Nullable Stored newest(ByteString key, boolean remember) throws RocksDBException {
@@ -48,7 +66,9 @@ final class History implements AutoCloseable {
         byte[] value = cache.get(flat);
         if (value == null) {
             int ticket = cache.ticket(flat);
-            value = Objects.requireNonNullElse(find(flat, View.NEWEST), NO_VERSION);
+            value = filter.excludes(flat)
+                    ? NO_VERSION
+                    : Objects.requireNonNullElse(find(flat, View.NEWEST), NO_VERSION);
             if (remember) {
                 cache.fill(flat, ticket, value);
             }

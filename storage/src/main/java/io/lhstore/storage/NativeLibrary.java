@@ -20,6 +20,8 @@ import org.rocksdb.RocksDB;
 
 /** RocksDB's shared library, and the one function of it that only its C interface offers. */
 final class NativeLibrary {
+    private static final long UNPACKED_BYTES = 21 << 20;
+
     private static boolean loaded;
 
     private NativeLibrary() {}
@@ -36,6 +38,13 @@ final class NativeLibrary {
             }
             loaded = true;
         }
+    }
+
+    /** How much more room the temporary folder needs for {@link #load}. It is often on the data's disk. */
+    static synchronized long bytesLacking() throws IOException {
+        long free = Files.getFileStore(Path.of(System.getProperty("java.io.tmpdir")))
+                .getUsableSpace();
+        return loaded ? 0 : Math.max(0, UNPACKED_BYTES - free);
     }
 
     /** Raises {@code full_history_ts_low}, durably. Returns RocksDB's error, or null. */

@@ -32,6 +32,7 @@ final class RocksRows implements Rows, AutoCloseable {
     private final ValueLog values;
     private final Staging staging;
     private final NewestCache cache;
+    private final KeyFilter filter;
     private final History history;
     private final RowWriter writer;
     private final Scans scans;
@@ -56,8 +57,9 @@ final class RocksRows implements Rows, AutoCloseable {
         }
         staging = new Staging(database, values);
         cache = new NewestCache(database.tuning.newestCacheBytes);
-        history = new History(database, staging, clears, values, cache);
-        writer = new RowWriter(database, staging, values, history, clears, sample, cache);
+        filter = new KeyFilter(database);
+        history = new History(database, staging, clears, values, cache, filter);
+        writer = new RowWriter(database, staging, values, history, clears, sample);
         scans = new Scans(database, staging, clears, history, writer);
         collector = new Collector(database, writer, clears);
         cleaner = new ValueCleaner(values, history, writer, sample, disk);
@@ -162,6 +164,7 @@ final class RocksRows implements Rows, AutoCloseable {
             cleaner.clean(floor);
             compactor.consider(floor);
             collector.sweepNotes(safePoint);
+            filter.buildSome();
             if (writer.flushedStamp() < Math.min(safePoint, writer.stamp())) {
                 writer.flush();
             }

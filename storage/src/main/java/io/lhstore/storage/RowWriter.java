@@ -30,7 +30,7 @@ final class RowWriter {
     private final History history;
     private final Clears clears;
     private final SizeSample sample;
-    private final NewestCache cache;
+
     private final ByteBuffer value = ByteBuffer.allocate(Stored.MAX_BYTES);
 
     /** By a key's hash, a commit that no stored version of it exceeds. It spares nearly every write a lookup. */
@@ -57,16 +57,9 @@ final class RowWriter {
 
     private long oldestDraining = Long.MAX_VALUE;
 
-    RowWriter(
-            Database database,
-            Staging staging,
-            ValueLog values,
-            History history,
-            Clears clears,
-            SizeSample sample,
-            NewestCache cache)
+    RowWriter(Database database, Staging staging, ValueLog values, History history, Clears clears, SizeSample sample)
             throws RocksDBException {
-        this.cache = cache;
+
         this.database = database;
         this.staging = staging;
         this.values = values;
@@ -128,7 +121,7 @@ final class RowWriter {
         for (int i = 0; i < changes.size(); i++) {
             if (changes.get(i) instanceof Version) {
                 FlatKey key = ahead[i];
-                sum += commitBounds[boundOf(key)] + staging.active().touch(key) + cache.touch(key);
+                sum += commitBounds[boundOf(key)] + staging.active().touch(key) + history.touch(key);
             }
         }
         touched = sum;
@@ -159,7 +152,7 @@ final class RowWriter {
     private void clear(Range range) {
         Clears.Clear clear = new Clears.Clear(range, nextStamp(0));
         clears.add(clear);
-        cache.clear();
+        history.cleared();
         stagedClears.add(clear);
         sample.clear(range);
         oldestStaged = Long.MIN_VALUE;
@@ -183,7 +176,7 @@ final class RowWriter {
             // RocksDB keeps its own tombstone for as long as any version lies under it.
             FlatKey key = new FlatKey(note.key());
             staging.active().add(key, nextStamp(0), value.clear().flip());
-            cache.written(key, value.array(), 0, false);
+            history.written(key, value, false);
         }
         staging.active().add(new FlatKey(note), nextStamp(0), value.clear().flip());
     }
@@ -206,8 +199,7 @@ final class RowWriter {
         long next = nextStamp(version.commit());
         Stored.encode(version, next, values, value.clear());
         staging.active().add(key, next, value.flip());
-        // The cleaner will ask for every key that had a large value.
-        cache.written(key, value.array(), value.limit(), Stored.bytesOf(version) >= Stored.LARGE_BYTES);
+        history.written(key, value, Stored.bytesOf(version) >= Stored.LARGE_BYTES);
     }
 
     private void stage(Note note) {

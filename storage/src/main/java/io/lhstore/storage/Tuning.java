@@ -16,6 +16,7 @@ import org.rocksdb.RocksObject;
 /** RocksDB's options for a memory budget. The measurements behind them are in journal/storage-layout.md. */
 final class Tuning implements AutoCloseable {
     private static final long MAX_NEWEST_CACHE_BYTES = 4L << 30;
+    private static final long MAX_KEY_FILTER_BYTES = 1L << 30;
     private static final int MAX_STAGE_BYTES = 48 << 20;
 
     /** Two stages with their tables, the batch of a drain, two memtables, and the buffers of flushes and compactions. */
@@ -27,14 +28,16 @@ final class Tuning implements AutoCloseable {
     final Cache cache;
     final int stageBytes;
     final long newestCacheBytes;
+    final long keyFilterBytes;
     private final BloomFilter bloom = new BloomFilter(10);
 
     Tuning(long memoryBytes) {
         stageBytes = (int) Math.min(memoryBytes / 12, MAX_STAGE_BYTES);
         long rest = memoryBytes - (long) STAGES_OF_MEMORY * stageBytes;
         newestCacheBytes = Math.min(rest * 2 / 5, MAX_NEWEST_CACHE_BYTES);
+        keyFilterBytes = Math.min(rest / 32, MAX_KEY_FILTER_BYTES);
         // A sixteenth more is the index of that cache.
-        long cacheBytes = rest - newestCacheBytes * 17 / 16;
+        long cacheBytes = rest - newestCacheBytes * 17 / 16 - keyFilterBytes;
         cache = new HyperClockCache(cacheBytes, 0, -1, false);
         database = Objects.requireNonNull(DBOptions.getDBOptionsFromProps(parse("""
                 atomic_flush=true

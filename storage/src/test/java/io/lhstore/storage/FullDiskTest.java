@@ -1,0 +1,140 @@
+package io.lhstore.storage;
+
+import static io.lhstore.core.io.LogContract.batch;
+import static io.lhstore.core.io.LogContract.replay;
+import static io.lhstore.core.io.RowsContract.key;
+import static io.lhstore.core.io.RowsContract.version;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.RowChange.SaveCheckpoint;
+import io.lhstore.core.io.RowChange.Version;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Fills the file system that {@code -Dsmall.disk} names, which must be its own. docs/disk-format.md has the command. */
+@EnabledIfSystemProperty(named = "small.disk", matches = ".+")
+@Timeout(120)
+class FullDiskTest {
+    private static final int ROWS = 30_000;
+
+    private final TestFolder folder = new TestFolder();
+    private Path path;
+    private Path filler;
+    private DataFolder open;
+
+    @BeforeEach
+    void open() throws IOException {
+        path = Files.createTempDirectory(Path.of(System.getProperty("small.disk")), "data");
+        filler = path.resolveSibling("filler");
+        open = folder.reopen(path);
+        replay(open.log(), 0);
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        folder.close();
+        Files.deleteIfExists(filler);
+        Disk.deleteTree(path);
+    }
+
+    private void fillDisk() throws IOException {
+        try (OutputStream out = Files.newOutputStream(filler)) {
+            assertThatThrownBy(() -> {
+                        while (true) {
+                            out.write(new byte[4096]);
+                        }
+                    })
+                    .isInstanceOf(IOException.class);
+        }
+    }
+
+    private static Version row(int i, long commit, int bytes) {
+        return version(key("row" + i, ""), commit, "v".repeat(bytes));
+    }
+
+    private void writeAndFlush(long commit, int bytes) {
+        open.rows()
+                .write(
+                        0,
+                        IntStream.range(0, ROWS)
+                                .<RowChange>mapToObj(i -> row(i, commit, bytes))
+                                .toList());
+        open.rows().write(0, List.of(new SaveCheckpoint(ByteString.copyFromUtf8("at " + commit))));
+        open.rows().flush();
+    }
+
+    private void check(long before, long commit, int bytes) {
+        for (int i = 0; i < ROWS; i += 7) {
+            assertThat(open.rows().read(key("row" + i, ""), before)).isEqualTo(row(i, commit, bytes));
+        }
+    }
+
+    private static CompletableFuture<?> blocked(Runnable work) {
+        CompletableFuture<?> task = CompletableFuture.runAsync(work, runnable -> new Thread(runnable).start());
+        assertThatThrownBy(() -> task.get(3, SECONDS)).isInstanceOf(TimeoutException.class);
+        return task;
+    }
+
+    @Test
+    void anAppendWaitsForRoom() throws Exception {
+        fillDisk();
+        CompletableFuture<?> append = blocked(() -> open.log().append(batch(1, 3 << 20)));
+        Files.delete(filler);
+        append.get();
+        assertThat(replay(folder.reopen(path).log(), 0).equals(List.of(batch(1, 3 << 20))))
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 1500})
+    void writesWaitForRoomWhileReadsGoOn(int bytes) throws Exception {
+        writeAndFlush(10, bytes);
+        fillDisk();
+        open.rows().collect(5);
+        CompletableFuture<?> write = blocked(() -> writeAndFlush(20, bytes));
+        check(11, 10, bytes);
+        open.metrics();
+        Files.delete(filler);
+        write.get();
+        open = folder.reopen(path);
+        check(11, 10, bytes);
+        check(21, 20, bytes);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 1500})
+    void restartsOnAFullDisk(int bytes) throws Exception {
+        writeAndFlush(10, bytes);
+        fillDisk();
+        CompletableFuture<?> write = blocked(() -> writeAndFlush(20, bytes));
+        for (int restart = 0; restart < 3; restart++) {
+            folder.close();
+            Files.delete(filler);
+            fillDisk();
+            open = folder.reopen(path);
+            assertThat(open.rows().checkpoint().toStringUtf8()).isEqualTo("at 10");
+            check(11, 10, bytes);
+        }
+        assertThatThrownBy(write::get).hasMessageContaining("full");
+        Files.delete(filler);
+        writeAndFlush(20, bytes);
+        check(21, 20, bytes);
+    }
+}
