@@ -85,7 +85,7 @@ record Scenario(
                 nodes,
                 3,
                 storageNodes,
-                1500,
+                600,
                 5000,
                 settings,
                 20 * storageNodes,

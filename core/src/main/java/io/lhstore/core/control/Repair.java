@@ -110,7 +110,9 @@ final class Repair {
         boolean overdue = plan.now() - move.orderedAt() > patience;
         Predicate<Host> sound =
                 host -> move.newcomers().contains(host) ? host.takesBuckets() && !overdue : host.keepsBuckets();
-        if (!overdue && target.getFirst().live && target.stream().allMatch(sound)) {
+        // A drain waits for the move to end: a second change of home without the fence could cost a third forward.
+        Predicate<Host> mayFinish = sound.or(host -> host.live && host.retired());
+        if (!overdue && target.getFirst().live && target.stream().allMatch(mayFinish)) {
             return;
         }
         if (overdue && Host.majorityLive(roster.get(placement.getReplicasList()))) {

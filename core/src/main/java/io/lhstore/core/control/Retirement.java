@@ -5,7 +5,9 @@ import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Placement;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class Retirement {
     private final Plan plan;
     private final Roster roster;
+    /**
+     * By leaving node, the groups that were moving when the table stopped naming it. A move that was given another
+     * target may still have it as a voter.
+     */
+    private final Map<Integer, Set<Integer>> unsettled = new HashMap<>();
 
     Retirement(Plan plan, Roster roster) {
         this.plan = plan;
@@ -52,10 +59,16 @@ final class Retirement {
      */
     void removeEmptied() {
         for (Host host : roster.all()) {
-            if (host.member.getLeaving()
-                    && !host.removed()
-                    && host.buckets.isEmpty()
-                    && held(host).isEmpty()) {
+            if (!host.member.getLeaving()
+                    || host.removed()
+                    || !host.buckets.isEmpty()
+                    || !held(host).isEmpty()) {
+                unsettled.remove(host.id);
+                continue;
+            }
+            Set<Integer> groups = unsettled.computeIfAbsent(host.id, _ -> changingGroups());
+            groups.removeIf(group -> plan.settled(plan.get(group)));
+            if (groups.isEmpty()) {
                 roster.setState(host, Member.State.REMOVED);
             }
         }
@@ -96,11 +109,16 @@ final class Retirement {
         return null;
     }
 
-    private List<Placement> held(Host host) {
+    private Set<Integer> changingGroups() {
         Set<Integer> groups = new TreeSet<>(plan.moves().keySet());
-        groups.addAll(host.buckets);
         groups.add(Groups.CONTROL);
         groups.add(Groups.ORACLE);
+        return groups;
+    }
+
+    private List<Placement> held(Host host) {
+        Set<Integer> groups = changingGroups();
+        groups.addAll(host.buckets);
         return groups.stream()
                 .map(plan::get)
                 .filter(placement -> Layout.names(placement, host.id))
