@@ -1,0 +1,76 @@
+# Hot rows: turns against back-off
+
+## The problem
+
+Under snapshot isolation a key commits once per *round*: from one writer's commit, through the next one's start
+timestamp, reads, prewrites and commit timestamp, to its commit. In `hot` the hottest row is in 1.9% of transactions, so
+the whole job can't exceed 53 commits a round. The design-study figures show what retrying blindly does: PostgreSQL
+falls to half its rate at 512 transactions at once, with a p99 of 1.7 s.
+
+## What was built
+
+- **Back-off** (`Store.Builder.turns(false)`): sleep for a random time under a ceiling that doubles up to 256 ms.
+- **Turns** (the default): queue at the key's leader, oldest first, and take the snapshot only when the turn comes. A
+  read that finds a queue says so, and the client then skips its doomed prewrites.
+
+One row, 64 clients, 3 s, in the simulator (`HotRowsTest`; 0.2 ms a hop, 0.5 ms an fsync, no CPU cost):
+
+| | commits, with the 64 still waiting at the end | longest wait |
+|---|---|---|
+| back-off | 813 to 820 | 3.0 to 3.2 s |
+| turns, first version | 742 | 288 ms |
+| turns with a spare timestamp | 898 | 234 ms |
+
+`bench hot --pages 50000 --seconds 8`, three nodes, alternating runs. The 32-core machine was shared, at a load of 40 to
+80, so only the pairs mean anything.
+
+| at once | | commits a second | p99 | longest | most reruns | server CPU each |
+|---|---|---|---|---|---|---|
+| 64 | turns | 6,334 and 3,599 | 31 and 46 ms | 0.12 and 0.11 s | 2 | 494 and 526 µs |
+| 64 | back-off | 5,000 and 4,049 | 33 and 41 ms | 1.8 and 1.1 s | 17 | 604 and 588 µs |
+| 512 | turns | 6,911 and 5,431 | 3.1 and 3.6 s | 3.5 and 4.8 s | 2 | 473 and 474 µs |
+| 512 | back-off | 5,723 and 3,636 | 3.8 and 5.2 s | 12.8 and 15.1 s | 102 | 641 and 796 µs |
+
+Turns won on the tail, on wasted work, and on the rate under heavy contention. No turn expired in these runs.
+
+## Wrong guesses
+
+**"Turns will commit far more."** The first version committed 9% *less* than back-off. With back-off, the worker that
+has just won starts again at once and usually wins again, so the row is never idle; it is only grossly unfair. A turn
+adds a hop for the grant.
+
+The gain came from taking a trip out of the round. The next holder needs a start above the last commit timestamp, so the
+holder now takes two timestamps and sends the spare with its commit, and the leader hands it over with the turn. A
+timestamp must not be issued before it is asked for. That holds if the waiter's request reached the leader before the
+holder's lock was taken, since the holder asks the oracle only after that. Any other waiter goes to the oracle itself.
+A round is now about 14 hops and two fsyncs, and 23% more commits fit in the 3 s.
+
+**"A turn should be short, in case its holder died."** With 100 ms turns, a `crawl` run on an overloaded machine had
+18,236 of 20,723 turns expire. A holder that came late was refused because the next one held the turn, queued again, and
+made that one late too. Sixteen workers whose function took 150 ms committed **once** in 6 s, and all then timed out;
+back-off did 6.3 a second. Now a turn lasts 1 s and an expired ticket is still let in: 6.3 a second, two runs a commit.
+The price is that a dead holder stalls its row for 1 s, which is less than a dead lock does. A function that takes over
+1 s can still lose to faster ones until its timeout.
+
+**"One turn is enough."** Rejected on paper: a transaction with two hot keys would be refused at whichever one it did
+not hold, for ever. It takes all its turns in key order (16 at most), which also rules out deadlock.
+
+## What is missed, and why
+
+The target of a p99 within 250 ms with 512 at once is missed, and a fair queue can't meet it. In a closed loop, once the
+hottest row is the bottleneck, nearly all workers end up in its queue: by Little's law only about 53 are anywhere else.
+A wait is then 460 rounds, and since 1.9% of transactions have it, that is the p99. It would take a round of 0.55 ms,
+with two fsyncs in it. Here a round took 7 ms or more.
+
+Not built:
+
+- Serving the newest waiter first would get half of the hot transactions under 250 ms and so meet the figure, by making
+  the other half wait longer. That improves a percentile and no user's life.
+- Running several waiting functions in one transaction would break the round's limit, but they would share a snapshot
+  and a commit timestamp, and two concurrent writers of a key would both have committed.
+
+## Counters
+
+For a row that only adds, `recipes.Counter` has no round at all. `bench counter --rate 10000 --seconds 20` on the same
+machine: 9,994 a second, p50 6 ms, p99 59 ms, no rerun of an increment, and the total was right. Its weak side is the
+read, which walks past the folded deltas until they leave the retention time.
