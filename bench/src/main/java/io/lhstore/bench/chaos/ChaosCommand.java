@@ -35,7 +35,7 @@ public final class ChaosCommand implements Callable<Integer> {
     private static final int PROXY_PORT_OFFSET = 100;
 
     /** Small enough that splits, repair, checkpoints, snapshots and clean-up go on all the time. */
-    private static final long BUCKET_BYTES = 192 << 10;
+    private static final long BUCKET_BYTES = 16 << 10;
 
     private static final Duration RETENTION = Duration.ofSeconds(5);
     private static final List<String> SETTINGS = List.of(

@@ -3,6 +3,8 @@ package io.lhstore.bench.chaos;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lhstore.client.Key;
+import java.util.HexFormat;
+import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -50,9 +52,11 @@ final class KeySpace {
         return number.matches("[0-9]{1,18}") && text.equals(value(Long.parseLong(number))) ? number : "'" + text + "'";
     }
 
-    /** Most are small. Pages are stored apart from their keys, and large ones span batches. */
+    /** Most are small. Pages are stored apart from their keys, and large ones span batches. Some can be compressed. */
     private static String value(long number) {
-        int copies = number % VALUES_PER_LARGE_PAGE == 0 ? 5000 : number % VALUES_PER_PAGE == 0 ? 400 : 1;
-        return (number + " ").repeat(copies + (int) (number % 37));
+        int size = number % VALUES_PER_LARGE_PAGE == 0 ? 15_000 : number % VALUES_PER_PAGE == 0 ? 1000 : 0;
+        byte[] noise = new byte[size + (int) (number % 67)];
+        new SplittableRandom(number).nextBytes(noise);
+        return number + " " + HexFormat.of().formatHex(noise).repeat(number % 3 == 0 ? 2 : 1);
     }
 }
