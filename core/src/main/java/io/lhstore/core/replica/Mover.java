@@ -36,7 +36,7 @@ final class Mover {
         }
         Raft raft = replica.raft();
         Leader leader = raft.leading();
-        if (isRemoved(replica.group(), raft.configurationIndex())) {
+        if (isRemoved(replica.group(), standingConfigurationIndex(raft, placement))) {
             context.count(Counter.REPLICAS_DISCARDED);
             replica.discard();
         } else if (leader != null
@@ -45,6 +45,14 @@ final class Mover {
                 && placement.getVersion() >= raft.configuration().getEpoch()) {
             step(replica, leader, placement);
         }
+    }
+
+    /** A deposed leader's last change may never commit, and yet have a higher index than those that replaced it. */
+    private static long standingConfigurationIndex(Raft raft, Placement placement) {
+        boolean overtaken = raft.configurationIndex() > raft.applied()
+                && placement.getTargetCount() == 0
+                && placement.getVersion() > raft.configuration().getEpoch();
+        return overtaken ? raft.appliedPoint().getConfigurationIndex() : raft.configurationIndex();
     }
 
     /** Whether the group has left this node since that configuration. Being added again takes a newer one. */
