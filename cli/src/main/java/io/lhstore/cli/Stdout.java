@@ -7,6 +7,7 @@ import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 
 /** Standard output for data. Unlike System.out, it reports a full disk or a closed pipe. */
 final class Stdout extends BufferedOutputStream {
@@ -22,7 +23,8 @@ final class Stdout extends BufferedOutputStream {
     /** Escaped, with tabs between them. */
     void fields(byte[]... fields) throws IOException {
         for (int i = 0; i < fields.length; i++) {
-            write(Escapes.escape(fields[i]).getBytes(UTF_8));
+            ByteBuffer escaped = Escapes.escapeToUtf8(fields[i]);
+            write(escaped.array(), escaped.arrayOffset(), escaped.limit());
             write(i == fields.length - 1 ? '\n' : '\t');
         }
     }

@@ -2,11 +2,9 @@ package io.lhstore.cli.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CharsetDecoder;
-import java.nio.charset.CoderResult;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -23,20 +21,22 @@ public final class Escapes {
 
     /** Leaves printable UTF-8 as it is, and writes the rest as {@code \t \n \r \\} or {@code \xNN}. */
     public static String escape(byte[] bytes) {
-        StringBuilder out = new StringBuilder(bytes.length);
-        CharsetDecoder decoder = UTF_8.newDecoder();
-        ByteBuffer rest = ByteBuffer.wrap(bytes);
-        CharBuffer decoded = CharBuffer.allocate(bytes.length);
-        while (rest.hasRemaining()) {
-            CoderResult result = decoder.decode(rest, decoded.clear(), true);
-            for (decoded.flip(); decoded.hasRemaining(); ) {
-                append(out, decoded.get());
-            }
-            if (result.isError()) {
-                appendHex(out, rest.get());
+        return UTF_8.decode(escapeToUtf8(bytes)).toString();
+    }
+
+    /** As {@link #escape}, without a detour through characters. */
+    public static ByteBuffer escapeToUtf8(byte[] bytes) {
+        ByteBuffer out = ByteBuffer.allocate(4 * bytes.length);
+        for (int at = 0; at < bytes.length; ) {
+            int printable = printableLength(bytes, at);
+            if (printable > 0) {
+                out.put(bytes, at, printable);
+                at += printable;
+            } else {
+                putEscape(out, bytes[at++]);
             }
         }
-        return out.toString();
+        return out.flip();
     }
 
     /** Splits a line at spaces. Double quotes keep spaces and undo escapes; single quotes keep everything. */
@@ -78,25 +78,32 @@ public final class Escapes {
         return out.toByteArray();
     }
 
-    private static void append(StringBuilder out, char c) {
-        switch (c) {
-            case '\t' -> out.append("\\t");
-            case '\n' -> out.append("\\n");
-            case '\r' -> out.append("\\r");
-            case '\\' -> out.append("\\\\");
-            default -> {
-                if (Character.isISOControl(c)) {
-                    for (byte b : String.valueOf(c).getBytes(UTF_8)) {
-                        appendHex(out, b);
-                    }
-                } else {
-                    out.append(c);
-                }
-            }
+    /** The length of the character at this place, or 0 if it is not UTF-8 or must be escaped. */
+    private static int printableLength(byte[] bytes, int at) {
+        byte first = bytes[at];
+        if (first >= 0) {
+            return Character.isISOControl(first) || first == '\\' ? 0 : 1;
         }
+        int length = Integer.numberOfLeadingZeros(~first << 24);
+        if (length < 2
+                || at + length > bytes.length
+                || !UnsafeByteOperations.unsafeWrap(bytes, at, length).isValidUtf8()) {
+            return 0;
+        }
+        // U+0080 to U+009F are control characters too, and their second byte is their code.
+        return first == (byte) 0xc2 && Character.isISOControl(bytes[at + 1] & 0xff) ? 0 : length;
     }
 
-    private static void appendHex(StringBuilder out, byte b) {
-        HexFormat.of().toHexDigits(out.append("\\x"), b);
+    private static void putEscape(ByteBuffer out, byte b) {
+        out.put((byte) '\\');
+        switch (b) {
+            case '\t' -> out.put((byte) 't');
+            case '\n' -> out.put((byte) 'n');
+            case '\r' -> out.put((byte) 'r');
+            case '\\' -> out.put(b);
+            default ->
+                out.put((byte) 'x').put((byte) HexFormat.of().toHighHexDigit(b)).put((byte)
+                        HexFormat.of().toLowHexDigit(b));
+        }
     }
 }

@@ -22,6 +22,11 @@ class EscapesTest {
     }
 
     @Example
+    void theSecondRangeOfControlCharactersIsEscapedToo() {
+        assertThat(Escapes.escape("\u009b£".getBytes(UTF_8))).isEqualTo("\\xc2\\x9b£");
+    }
+
+    @Example
     void quotesGroupWords() {
         assertThat(Escapes.words("put  'a \\n' \"\" it's \"x\\ty\""))
                 .map(word -> new String(word, UTF_8))
