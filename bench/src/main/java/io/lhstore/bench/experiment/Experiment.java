@@ -63,6 +63,7 @@ abstract class Experiment implements Callable<Integer> {
         try (LocalCluster cluster = LocalCluster.at(folder).up(options);
                 Lab lab = new Lab(cluster, scorecard, seed)) {
             conduct(lab);
+            scorecard.note("the nodes counted " + lab.admin.status().counters());
             return scorecard.finish();
         } finally {
             if (keep) {
