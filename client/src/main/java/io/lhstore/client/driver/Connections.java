@@ -57,6 +57,7 @@ final class Connections implements io.lhstore.client.engine.Transport {
         private final List<Frame> untilConnected = new ArrayList<>();
         private @Nullable ChannelFuture connecting;
         private boolean connected;
+        private boolean answered;
         private boolean readWholeFrame;
 
         Connection(String address) {
@@ -96,6 +97,7 @@ final class Connections implements io.lhstore.client.engine.Transport {
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+            answered = true;
             readWholeFrame = true;
             events.accept(engine -> engine.receive(address, frame));
         }
@@ -111,7 +113,10 @@ final class Connections implements io.lhstore.client.engine.Transport {
 
         @Override
         public void channelInactive(ChannelHandlerContext context) {
-            broke("the connection was closed");
+            broke(
+                    answered || tls != null
+                            ? "the connection was closed"
+                            : "it hung up without answering: does it need TLS?");
         }
 
         @Override
@@ -124,8 +129,9 @@ final class Connections implements io.lhstore.client.engine.Transport {
             while (failure.getCause() != null) {
                 failure = failure.getCause();
             }
-            broke(Objects.requireNonNullElse(
-                    failure.getMessage(), failure.getClass().getSimpleName()));
+            String message = Objects.requireNonNullElse(
+                    failure.getMessage(), failure.getClass().getSimpleName());
+            broke(message.contains("Connection refused") ? "connection refused: is a node running there?" : message);
         }
 
         private void broke(String reason) {

@@ -78,6 +78,21 @@ class RoutingTest {
     }
 
     @Test
+    void readsLeftOverAfterLargeAnswersAreAskedForAgainOneAtATime() {
+        get("a");
+        get("b");
+        script.expect("1 get a", "1 get b");
+        script.pass(25);
+        script.engine.receiving("1");
+        script.pass(125);
+        script.expect("1 get a");
+        script.pass(25);
+        script.expect("1 get b");
+        script.pass(1000);
+        script.expect();
+    }
+
+    @Test
     void aPageThatANodeCouldNotReadInTimeShrinks() {
         Request.Builder scan =
                 Engine.request(key("a"), 1).setScan(Request.Scan.newBuilder().setLimit(4096));
