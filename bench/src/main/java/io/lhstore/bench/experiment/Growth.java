@@ -33,7 +33,7 @@ public final class Growth extends Experiment {
 
     @Override
     LocalCluster.Options shape() {
-        return super.shape().bucketBytes(384 << 10).memory(1L << 30);
+        return super.shape().bucketBytes(192 << 10).memory(1L << 30);
     }
 
     @Override

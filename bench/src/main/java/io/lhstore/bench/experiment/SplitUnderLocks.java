@@ -66,7 +66,7 @@ public final class SplitUnderLocks extends Experiment {
         return super.shape()
                 .nodes(drain ? FIRST_NODES + ADDED_NODES : FIRST_NODES)
                 .buckets(FIRST_BUCKETS)
-                .bucketBytes(2 << 20);
+                .bucketBytes(1 << 20);
     }
 
     @Override

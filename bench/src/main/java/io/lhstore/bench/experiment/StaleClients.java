@@ -52,7 +52,7 @@ public final class StaleClients extends Experiment {
 
     @Override
     LocalCluster.Options shape() {
-        return super.shape().nodes(4).bucketBytes(3 << 19);
+        return super.shape().nodes(4).bucketBytes(768 << 10);
     }
 
     @Override
