@@ -93,6 +93,7 @@ final class Nemesis {
             retire(node);
         }
         rest(5000);
+        requireNoCrash();
     }
 
     private void inflict(Fault fault, int node) {
@@ -244,6 +245,9 @@ final class Nemesis {
         for (int node : members) {
             if (!killed.contains(node) && cluster.running(node).isEmpty()) {
                 throw new IllegalStateException("node " + node + " stopped by itself: see " + cluster.log(node));
+            }
+            if (Files.exists(cluster.data(node).resolve("damaged"))) {
+                throw new IllegalStateException("node " + node + " set a sound disk aside: see " + cluster.log(node));
             }
         }
     }
