@@ -111,6 +111,9 @@ final class Database {
     }
 
     void write(WriteBatch batch) throws RocksDBException {
+        tuning.pacer.tookIn(
+                batch.getDataSize(),
+                Long.parseLong(rocks.getProperty("rocksdb.num-files-at-level0")) - Tuning.SORTED_RUNS);
         whenThereIsRoom(() -> rocks.write(unlogged, batch));
     }
 

@@ -15,6 +15,9 @@ import org.rocksdb.RocksObject;
 
 /** RocksDB's options for a memory budget. The measurements behind them are in journal/storage-layout.md. */
 final class Tuning implements AutoCloseable {
+    /** RocksDB merges once there are this many. */
+    static final int SORTED_RUNS = 8;
+
     private static final long MAX_NEWEST_CACHE_BYTES = 4L << 30;
     private static final long MAX_KEY_FILTER_BYTES = 1L << 30;
     private static final int MAX_STAGE_BYTES = 48 << 20;
@@ -26,6 +29,7 @@ final class Tuning implements AutoCloseable {
     final ColumnFamilyOptions versions;
     final ColumnFamilyOptions small;
     final Cache cache;
+    final Pacer pacer = new Pacer();
     final int stageBytes;
     final long newestCacheBytes;
     final long keyFilterBytes;
@@ -44,7 +48,7 @@ final class Tuning implements AutoCloseable {
                 avoid_flush_during_shutdown=true
                 allow_concurrent_memtable_write=false
                 allow_fallocate=false
-                bytes_per_sync=2097152
+                bytes_per_sync=1048576
                 max_background_flushes=1
                 max_background_compactions=3
                 max_file_opening_threads=2
@@ -54,15 +58,16 @@ final class Tuning implements AutoCloseable {
                 stats_dump_period_sec=0
                 stats_persist_period_sec=0
                 """)));
+        database.setRateLimiter(pacer.limiter);
         versions = family(stageBytes / 2, """
                 comparator=leveldb.BytewiseComparator.u64ts
                 compaction_style=kCompactionStyleUniversal
-                level0_file_num_compaction_trigger=8
+                level0_file_num_compaction_trigger=%d
                 compaction_options_universal.size_ratio=30
                 compaction_options_universal.min_merge_width=4
                 compaction_options_universal.max_size_amplification_percent=150
                 num_levels=16
-                """);
+                """.formatted(SORTED_RUNS));
         small = family(stageBytes / 4, "");
     }
 
@@ -72,7 +77,7 @@ final class Tuning implements AutoCloseable {
                         write_buffer_size=%d
                         max_write_buffer_number=2
                         max_bytes_for_level_base=%d
-                        compression=kNoCompression
+                        compression=kLZ4Compression
                         memtable_whole_key_filtering=true
                         memtable_prefix_bloom_size_ratio=0.02
                         memtable_max_range_deletions=200
@@ -101,5 +106,6 @@ final class Tuning implements AutoCloseable {
         for (RocksObject object : new RocksObject[] {database, versions, small, bloom, cache}) {
             object.close();
         }
+        pacer.close();
     }
 }

@@ -35,7 +35,7 @@ final class ValueLog implements AutoCloseable {
     private static final int BUFFER_BYTES = 256 << 10;
 
     /** Syncing in steps keeps the disk's queue short for the shared log, whose syncs the commits wait for. */
-    private static final int SYNC_BYTES = 4 << 20;
+    private static final int SYNC_BYTES = 1 << 20;
 
     private final Path folder;
     private final Disk disk;

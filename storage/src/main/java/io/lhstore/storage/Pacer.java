@@ -1,0 +1,35 @@
+package io.lhstore.storage;
+
+import org.rocksdb.RateLimiter;
+
+/**
+ * Spreads the writes of flushes and compactions over time. A sync of the shared log waits for whatever else the disk
+ * has been given, so a burst of them shows in the latency of commits.
+ */
+final class Pacer implements AutoCloseable {
+    private static final long MIN_BYTES_PER_SECOND = 32 << 20;
+    private static final long REFILL_MICROS = 10_000;
+
+    /** Tables are smaller than the batches that they come from, so this leaves room to write each about three times. */
+    private static final int TIMES_THE_INTAKE = 2;
+
+    final RateLimiter limiter = new RateLimiter(MIN_BYTES_PER_SECOND, REFILL_MICROS);
+
+    private long lastNanos = System.nanoTime();
+    private double intake;
+
+    /** Follows a rise in what RocksDB takes in at once, and a fall slowly. It gives way as compactions fall behind. */
+    void tookIn(long bytes, long filesBehind) {
+        long now = System.nanoTime();
+        double rate = bytes * 1e9 / Math.max(now - lastNanos, REFILL_MICROS * 1000);
+        lastNanos = now;
+        intake = Math.max(rate, (intake + rate) / 2);
+        double allowed = Math.max(MIN_BYTES_PER_SECOND, TIMES_THE_INTAKE * intake);
+        limiter.setBytesPerSecond((long) (allowed * (1 + Math.max(0, filesBehind) / 2.0)));
+    }
+
+    @Override
+    public void close() {
+        limiter.close();
+    }
+}
