@@ -23,6 +23,10 @@ answers owed the client pings it, and after 400 ms with no frame at all it tries
 - On a slow link an 8 MiB value looks like silence too, and copies sent to other replicas would share that link. Parts
   of a frame now count as signs of life, and a request gets time for its size. This came from reading, not from a run.
 
+The opposite case was real: a small node drops answers when too many large ones are queued, and `getAll` of thirty 8 MiB
+values took 9 s, waiting out the 2.5 s after which a request counts as lost. Reads that are left over once large answers
+stop coming are now asked for again one at a time, and it takes about 4 s.
+
 ## Pages that never came
 
 The first full scan of 1.2 million keys failed at its deadline. Sixteen pages of 16,384 keys were queued on the nodes;
@@ -42,7 +46,9 @@ Moving the codec to other threads would gain a third at best and add two crossin
 built. Instead a store opens further engines, up to four, while its threads are over 65% busy, and gives them up when
 they are not: a store that one thread can carry still sends one frame to a node.
 
-**Not shown:** 100,000 a second. The best run against stand-ins was 47,500, with three carrier threads and no idle core.
+Against five stand-in nodes, one store with 4,000 crawl-shaped transactions at once opened all four engines and did
+109,000 to 131,000 a second (four carrier threads, machine at load 50). Two earlier runs with 2,048 at once, at a load
+of 57 to 86, gave only 22,000 to 47,500. No real cluster has been driven that fast by one store.
 
 ## Pacing frames
 
