@@ -8,7 +8,7 @@ scores, or a billion on a large cluster, and a second run or a second generator 
 Options, weighed on paper: scan before and after (the cost follows the store, not the run); give each run its own
 scores (every write becomes an insert, which is not the job); or record, for each commit, the version that it read.
 The last won, and is stronger than a total, in which a lost and a doubled write cancel out. For each row the versions
-must form an unbroken chain that ends at what the store holds. It costs 16 bytes of memory a commit, and about 4 a
+must form an unbroken chain that ends at what the store holds. It costs 16 bytes of memory a commit, and about 6 a
 commit in a result file. Chains from many generators merge by concatenation.
 
 A chain can't see a write that nobody was told of before a row's first commit. So each rerun, and each transaction that
