@@ -11,8 +11,8 @@ public record MemoryBudget(long bytes) {
     private static final long MIB = 1L << 20;
     /** The small-node profile. */
     public static final long MINIMUM = 512 * MIB;
-    /** Classes, compiled code, the compiler's own memory, thread stacks and native libraries. */
-    private static final long JVM_BYTES = 192 * MIB;
+    /** Classes, compiled code, the compiler's own memory, thread stacks, libraries and the allocators' slack. */
+    private static final long JVM_BYTES = 224 * MIB;
 
     public MemoryBudget {
         if (bytes < MINIMUM) {
@@ -24,7 +24,7 @@ public record MemoryBudget(long bytes) {
     static MemoryBudget shareOfMachine(int nodes) {
         long machine =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        return new MemoryBudget(Math.clamp(machine / 2 / Math.max(2, nodes), MINIMUM, 8192 * MIB));
+        return new MemoryBudget(Math.clamp(machine / 2 / Math.max(2, nodes), MINIMUM, 8208 * MIB));
     }
 
     private long shared() {

@@ -33,7 +33,7 @@ public final class NodeJvm {
         }
     }
 
-    /** @param overrides options that will follow these. The JVM takes the last of two, except of two collectors. */
+    /** The {@code overrides} will follow these. The JVM takes the last of two options, but refuses two collectors. */
     static List<String> options(MemoryBudget budget, List<String> overrides) {
         List<String> options = new ArrayList<>(budget.heapOptions());
         options.addAll(List.of(
