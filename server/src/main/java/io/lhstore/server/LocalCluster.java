@@ -294,17 +294,22 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private void startAll(IntStream nodes, boolean unlessRemoved) {
-        List<String> shared = new ArrayList<>();
-        shared.add("--join");
-        shared.add(String.join(
-                ",", plan().nodes().stream().limit(SEEDS).map(Launch::advertise).toList()));
+        List<Integer> stopped =
+                nodes.filter(node -> running(node).isEmpty()).boxed().toList();
+        // Any node may have been removed long ago, but hardly those that run, nor all of the newest.
+        List<String> seeds = nodes().filter(node -> node > size() - SEEDS
+                        || stopped.contains(node)
+                        || running(node).isPresent())
+                .mapToObj(this::address)
+                .toList();
+        List<String> shared = new ArrayList<>(List.of("--join", String.join(",", seeds)));
         tlsFolder("node").ifPresent(files -> shared.addAll(List.of("--tls", files.toString())));
         if (options.temporary) {
             shared.addAll(
                     List.of("--end-with", Long.toString(ProcessHandle.current().pid())));
         }
-        nodes.filter(node -> running(node).isEmpty())
-                .mapToObj(node -> process(node).start(launch(node), shared, unlessRemoved))
+        stopped.stream()
+                .map(node -> process(node).start(launch(node), shared, unlessRemoved))
                 .toList()
                 .forEach(Runnable::run);
     }

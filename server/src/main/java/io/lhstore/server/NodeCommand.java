@@ -186,6 +186,9 @@ public final class NodeCommand implements Callable<Integer> {
             Setting setting = named("setting", given.getKey(), Setting.values());
             result = result.with(setting, new Sizes().convert(given.getValue()));
         }
+        if (result.get(Setting.TICK_MILLIS) == 0) {
+            throw new IllegalArgumentException("tick-millis must be at least 1");
+        }
         return trustDisk ? result.with(Setting.TRUST_DISK, 1) : result;
     }
 

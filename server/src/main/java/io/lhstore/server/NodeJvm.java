@@ -7,13 +7,9 @@ import picocli.CommandLine.TypeConversionException;
 
 /** The JVM options of a node. A heap is sized before the JVM starts, so the launcher script asks this program first. */
 public final class NodeJvm {
-    /** The C library would keep a pool of freed memory for every thread, and RocksDB's memory in small pages. */
-    static final Map<String, String> ENVIRONMENT =
-            Map.of("MALLOC_ARENA_MAX", "2", "GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
-
     private NodeJvm() {}
 
-    /** Takes the arguments of {@code lhstore node}, and prints one option a line. */
+    /** Takes the arguments of {@code lhstore node}, and prints one variable or option a line. */
     public static void main(String[] arguments) {
         List<String> words = List.of(String.join("=", arguments).split("="));
         int memory = words.lastIndexOf("--memory") + 1;
@@ -21,16 +17,18 @@ public final class NodeJvm {
             MemoryBudget budget = memory > 0 && memory < words.size()
                     ? new MemoryBudget(new Sizes().convert(words.get(memory)))
                     : MemoryBudget.shareOfMachine(1);
-            options(
-                            budget,
-                            List.of(System.getenv()
-                                    .getOrDefault("LHSTORE_JAVA_OPTS", "")
-                                    .split(" ")))
-                    .forEach(System.out::println);
+            String overrides = System.getenv().getOrDefault("LHSTORE_JAVA_OPTS", "");
+            environment(budget).forEach((name, value) -> System.out.println(name + "=" + value));
+            options(budget, List.of(overrides.split(" "))).forEach(System.out::println);
         } catch (IllegalArgumentException | TypeConversionException e) {
             System.err.println("lhstore: " + e.getMessage());
             System.exit(2);
         }
+    }
+
+    /** The C library would keep a pool of freed memory for every thread, and RocksDB's memory in small pages. */
+    static Map<String, String> environment(MemoryBudget budget) {
+        return Map.of("MALLOC_ARENA_MAX", "2", "GLIBC_TUNABLES", "glibc.malloc.hugetlb=" + (budget.isSmall() ? 0 : 1));
     }
 
     /** The {@code overrides} will follow these. The JVM takes the last of two options, but refuses two collectors. */
@@ -41,7 +39,7 @@ public final class NodeJvm {
                 "--sun-misc-unsafe-memory-access=allow",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+UseCompactObjectHeaders",
-                "-XX:+UseTransparentHugePages",
+                budget.isSmall() ? "-XX:TrimNativeHeapInterval=2000" : "-XX:+UseTransparentHugePages",
                 // Its memory-mapped file can stall a collection for as long as the disk is busy.
                 "-XX:+PerfDisableSharedMem",
                 "-Dio.netty.leakDetection.level=disabled",

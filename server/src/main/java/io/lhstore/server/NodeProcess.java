@@ -63,7 +63,8 @@ final class NodeProcess {
             command.addAll(List.of("taskset", "--cpu-list", launch.cpus()));
         }
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(NodeJvm.options(new MemoryBudget(launch.memory()), launch.jvmOptions()));
+        MemoryBudget budget = new MemoryBudget(launch.memory());
+        command.addAll(NodeJvm.options(budget, launch.jvmOptions()));
         command.addAll(launch.jvmOptions());
         command.addAll(List.of(NodeCommand.class.getName(), "--data", data().toString()));
         command.addAll(List.of("--listen", launch.listen(), "--advertise", launch.advertise()));
@@ -78,7 +79,7 @@ final class NodeProcess {
                 .redirectOutput(Redirect.appendTo(log().toFile()))
                 .redirectErrorStream(true);
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-        builder.environment().putAll(NodeJvm.ENVIRONMENT);
+        builder.environment().putAll(NodeJvm.environment(budget));
         try {
             Files.createDirectories(folder);
             int earlier = read(log()).length();

@@ -17,6 +17,7 @@ import io.lhstore.server.net.NettyNetwork;
 import io.lhstore.storage.DataFolder;
 import io.netty.channel.ChannelFuture;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.Map;
@@ -67,7 +68,10 @@ final class NodeServer {
         try {
             return DataFolder.open(config.data(), config.memory().storageBytes());
         } catch (IOException e) {
-            throw new MisconfiguredException(e.getClass() == IOException.class ? "" + e.getMessage() : e.toString());
+            throw new MisconfiguredException(
+                    e instanceof FileSystemException
+                            ? "cannot use the data folder: " + e
+                            : String.valueOf(e.getMessage()));
         }
     }
 

@@ -17,6 +17,7 @@ import java.util.List;
  * CorruptedFrameException} and ignores the rest. One for each connection.
  */
 public final class FrameDecoder extends ByteToMessageDecoder {
+    private static final int TLS_HEADER_BYTES = 5;
     private static final Parser<Frame> PARSER = DiscardUnknownFieldsParser.wrap(Frame.parser());
 
     private boolean greeted;
@@ -39,14 +40,14 @@ public final class FrameDecoder extends ByteToMessageDecoder {
     }
 
     private void readPreamble(ByteBuf in) {
-        if (in.readableBytes() < Wire.PREAMBLE_BYTES) {
-            return;
-        }
-        if (in.getInt(in.readerIndex()) != Wire.MAGIC) {
+        if (in.readableBytes() >= TLS_HEADER_BYTES && in.getInt(in.readerIndex()) != Wire.MAGIC) {
             throw fail(
                     SslHandler.isEncrypted(in, false)
                             ? "the other side uses TLS, and this side does not"
                             : "the other side does not speak lhstore's protocol");
+        }
+        if (in.readableBytes() < Wire.PREAMBLE_BYTES) {
+            return;
         }
         int version = in.skipBytes(Integer.BYTES).readInt();
         if (version != Wire.VERSION) {

@@ -1,11 +1,13 @@
 package io.lhstore.server.net;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
 import java.util.Optional;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reception extends ChannelInboundHandlerAdapter {
     private static final int PATIENCE_SECONDS = 60;
+    /** A fatal TLS alert. */
+    private static final byte[] UNEXPECTED_MESSAGE = {21, 3, 3, 0, 2, 2, 10};
 
     private final Traffic traffic;
     private final Consumer<ChannelPipeline> http;
@@ -64,6 +68,16 @@ final class Reception extends ChannelInboundHandlerAdapter {
         }
         context.pipeline().remove(this);
         context.fireChannelRead(bytes);
+    }
+
+    /** Netty would hang up on plain text without a word. From an alert, the caller can tell that it needs TLS. */
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // The connection closes next in any case.
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof SslHandshakeCompletionEvent handshake
+                && handshake.cause() instanceof NotSslRecordException) {
+            context.pipeline().context(SslHandler.class).writeAndFlush(Unpooled.wrappedBuffer(UNEXPECTED_MESSAGE));
+        }
     }
 
     private static Optional<Role> roleOf(@Nullable SslHandler tls) {

@@ -88,10 +88,8 @@ class TlsTest {
     }
 
     @Test
-    void plainTextIsRefused() throws Exception {
-        try (Caller caller = new Caller(node.address).greet()) {
-            assertThat(caller.isCutOff()).isTrue();
-        }
+    void plainTextIsRefusedAndToldWhy() {
+        assertThatThrownBy(ask(node.address, null, Caller.ping(1))::join).hasMessageContaining("uses TLS");
         assertRefusedOne();
     }
 
@@ -222,7 +220,7 @@ class TlsTest {
                 answer.completeExceptionally(new IOException("closed"));
             }
         };
-        Channel channel = Transport.connect(loops, address, Tls.load(identity), reader)
+        Channel channel = Transport.connect(loops, address, identity == null ? null : Tls.load(identity), reader)
                 .syncUninterruptibly()
                 .channel();
         channel.writeAndFlush(frame).awaitUninterruptibly();
