@@ -44,6 +44,9 @@ only good copy was refused when it returned, and eight buckets were lost. Asking
 leader would still leave a window until repair ends. Now a removal only marks the node as leaving, and it becomes final
 when no configuration names the node.
 
+Also on real processes, a repair took 67 s with a grace period of 30. The likely cause, and a real gap: when the grace ended, the control group replaced its
+own dead member, which handed it to a new leader, whose grace period began again. That a node is lost is now in the table.
+
 One case was designed for rather than found. A child is born on its parent's voters, and the parent's report is the
 quickest way to learn of it. But if repair moves the parent between the split and that report, the report names the
 wrong voters, and the table would tell a real voter of the child to delete its replica. So when the parent has a

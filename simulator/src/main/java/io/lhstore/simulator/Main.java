@@ -60,6 +60,14 @@ public final class Main {
         ControlScale.measure(nodes, buckets);
     }
 
+    @Command(mixinStandardHelpOptions = true, description = "Runs a crawl on many nodes, and counts its messages.")
+    void scale(
+            @Option(names = "--nodes", paramLabel = "N", defaultValue = "600", description = "Storage nodes.")
+                    int nodes,
+            @Option(names = "--seed", paramLabel = "SEED", defaultValue = "0") long seed) {
+        new Scale(nodes, seed, System.out::println).run();
+    }
+
     private int report(Result result) {
         Throwable failure = result.failure();
         if (failure != null) {

@@ -46,7 +46,12 @@ final class Balancer {
         Deque<Host> hungry = new ArrayDeque<>(emptiestFirst.stream()
                 .filter(host -> placer.load(host) < mean && placer.canReceive(host))
                 .toList());
+        // While the crowded have more to shed, a node below the mean would only be given back what it gave.
+        boolean crowded = live.stream().anyMatch(host -> placer.load(host) > CROWDED * mean);
         for (Host giver : emptiestFirst.reversed()) {
+            if (crowded && placer.load(giver) < mean) {
+                continue;
+            }
             if (!giveToNeighbour(giver, mean) && placer.load(giver) > high) {
                 Host far = placer.load(giver) > CROWDED * mean ? hungry.poll() : null;
                 if (far == null || !giveAway(giver, far)) {

@@ -25,12 +25,13 @@ public final class Controller {
     private final Roster roster;
     private final Ring ring = new Ring();
     private final Plan plan;
-    private final Placer placer;
+
     private final SafePoint safePoint;
     private final Facts facts;
     private final Splitter splitter;
     private final Repair repair;
     private final SystemGroups systemGroups;
+    private final Separator separator;
     private final Balancer balancer;
     private final LeaderBalancer leaderBalancer;
     private final Retirement retirement;
@@ -47,12 +48,14 @@ public final class Controller {
         lastCallMillis = nowMillis;
         roster = new Roster(layout.members(), settings);
         plan = new Plan(layout, roster);
-        placer = new Placer(plan, ring, settings, random);
+        Placer placer = new Placer(plan, ring, settings.getInt(Setting.MOVES_PER_NODE), random);
         safePoint = new SafePoint(layout, settings);
         facts = new Facts(plan, safePoint);
         splitter = new Splitter(plan, settings);
-        repair = new Repair(plan, roster, placer, splitter, settings);
+        Placer hurried = new Placer(plan, ring, settings.getInt(Setting.REPAIRS_PER_NODE), random);
+        repair = new Repair(plan, roster, hurried, settings);
         systemGroups = new SystemGroups(plan, roster, settings);
+        separator = new Separator(plan, ring, placer, splitter);
         balancer = new Balancer(plan, ring, placer, splitter, settings);
         leaderBalancer = new LeaderBalancer(plan, ring, placer, splitter, settings);
         retirement = new Retirement(plan, roster);
@@ -98,7 +101,7 @@ public final class Controller {
         plan.begin(now);
         roster.review(now);
         if (ring.review(roster.all()) || roster.hasChanges()) {
-            placer.survey();
+            separator.survey();
         }
         facts.record();
         retirement.removeEmptied();
@@ -117,6 +120,7 @@ public final class Controller {
         // A new leader that balanced on the first few sizes would see the other nodes as empty.
         if (plan.allMeasured() || now >= settings.get(Setting.REPAIR_MILLIS)) {
             List<Host> live = ring.hosts().stream().filter(host -> host.live).toList();
+            separator.order();
             balancer.order(live);
             leaderBalancer.order(live);
         }

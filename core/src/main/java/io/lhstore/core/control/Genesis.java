@@ -54,7 +54,7 @@ public final class Genesis {
         Plan plan = new Plan(layout, roster);
         Ring ring = new Ring();
         ring.review(roster.all());
-        Placer placer = new Placer(plan, ring, Settings.DEFAULTS, new Random(parameters.getCluster()));
+        Placer placer = new Placer(plan, ring, Integer.MAX_VALUE, new Random(parameters.getCluster()));
         for (int bucket = 0; bucket < table.getBuckets(); bucket++) {
             // From the back: a bucket too many should not fall to the nodes that lead the control group and the oracle.
             Host leader = storage.reversed().get(bucket % storage.size());

@@ -12,8 +12,7 @@ final class Host {
 
     long heardAt;
     boolean live;
-    /** Silent beyond the grace period. */
-    boolean lost;
+
     /** 0 until it has reported to this controller, which holds the two-forward fence shut. */
     long oldestView;
 
@@ -60,7 +59,7 @@ final class Host {
 
     /** Whether bucket replicas may stay here. */
     boolean keepsBuckets() {
-        return member.getRole() == Member.Role.ANY && !retired() && !lost;
+        return member.getRole() == Member.Role.ANY && !retired() && !member.getLost();
     }
 
     boolean takesBuckets() {

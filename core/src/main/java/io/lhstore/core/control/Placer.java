@@ -1,24 +1,19 @@
 package io.lhstore.core.control;
 
-import io.lhstore.core.settings.Setting;
-import io.lhstore.core.settings.Settings;
-import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Placement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Judges sets of replicas, and finds hosts to complete them. */
 final class Placer {
     // Each kind of flaw outweighs any number of the next.
-    private static final int SAME_MACHINE = 1 << 16;
-    private static final int SAME_ZONE = 1 << 8;
+    static final int SAME_MACHINE = 1 << 16;
+    static final int SAME_ZONE = 1 << 8;
     private static final int TOO_FAR = 1;
 
     /** An empty bucket still draws requests, so it weighs this much of a full one. */
@@ -28,32 +23,12 @@ final class Placer {
     private final Ring ring;
     private final RandomGenerator random;
     private final int movesPerNode;
-    private int unavoidableFlaws;
 
-    Placer(Plan plan, Ring ring, Settings settings, RandomGenerator random) {
+    Placer(Plan plan, Ring ring, int movesPerNode, RandomGenerator random) {
         this.plan = plan;
         this.ring = ring;
         this.random = random;
-        this.movesPerNode = settings.getInt(Setting.MOVES_PER_NODE);
-    }
-
-    /** To be called when the members change. With too few machines or zones, some replicas must share one. */
-    void survey() {
-        unavoidableFlaws = SAME_MACHINE * fewestPairs(Member::getMachine) + SAME_ZONE * fewestPairs(Member::getZone);
-    }
-
-    private int fewestPairs(Function<Member, String> domain) {
-        long domains = ring.hosts().stream()
-                .map(host -> domain.apply(host.member))
-                .distinct()
-                .count();
-        return IntStream.range(0, plan.parameters().getReplicas())
-                .map(replica -> replica / (int) Math.max(1, domains))
-                .sum();
-    }
-
-    boolean improvable(int flaws) {
-        return flaws > unavoidableFlaws;
+        this.movesPerNode = movesPerNode;
     }
 
     double load(Host host) {

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gives every bucket a full set of well-placed replicas: off lost and retired nodes, and past moves that are stuck. */
+/** Gives every bucket a full set of replicas: off lost and retired nodes, and past moves that are stuck. */
 final class Repair {
     private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
 
@@ -24,15 +24,13 @@ final class Repair {
     private final Plan plan;
     private final Roster roster;
     private final Placer placer;
-    private final Splitter splitter;
     private final Settings settings;
     private int nextInspected;
 
-    Repair(Plan plan, Roster roster, Placer placer, Splitter splitter, Settings settings) {
+    Repair(Plan plan, Roster roster, Placer placer, Settings settings) {
         this.plan = plan;
         this.roster = roster;
         this.placer = placer;
-        this.splitter = splitter;
         this.settings = settings;
     }
 
@@ -48,8 +46,6 @@ final class Repair {
             Placement placement = plan.get(nextInspected);
             if (placement.getReplicasCount() != plan.parameters().getReplicas()) {
                 replenish(placement);
-            } else if (splitter.leavesAlone(placement)) {
-                tidy(placement);
             }
         }
     }
@@ -74,29 +70,6 @@ final class Repair {
         if (target.size() == replicas
                 && target.subList(kept.size(), replicas).stream().allMatch(placer::canReceive)) {
             placer.move(placement, target);
-        }
-    }
-
-    /** Replaces the one replica that most reduces the bucket's flaws, which joins and earlier repairs leave behind. */
-    private void tidy(Placement placement) {
-        List<Host> holders = plan.hosts(placement);
-        int fewest = placer.flaws(holders, Ring.STRETCH);
-        if (!placer.improvable(fewest) || !Host.allStaying(holders) || !placer.canSend(holders)) {
-            return;
-        }
-        List<Host> best = null;
-        List<Host> fullestFirst = new ArrayList<>(holders);
-        fullestFirst.sort(Comparator.comparingDouble(placer::load).reversed());
-        for (Host leaving : fullestFirst) {
-            List<Host> target = placer.complete(Host.without(holders, leaving), host -> !host.equals(leaving));
-            int flaws = placer.flaws(target, Ring.STRETCH);
-            if (target.size() == holders.size() && flaws < fewest && placer.canReceive(target.getLast())) {
-                best = target;
-                fewest = flaws;
-            }
-        }
-        if (best != null) {
-            placer.move(placement, best);
         }
     }
 

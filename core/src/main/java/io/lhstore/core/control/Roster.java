@@ -30,7 +30,8 @@ final class Roster {
         downMillis = settings.get(Setting.DOWN_MILLIS);
         repairMillis = settings.get(Setting.REPAIR_MILLIS);
         for (Member member : members) {
-            add(member).heardAt = member.getState() == Member.State.DOWN ? -downMillis : 0;
+            long silence = member.getState() == Member.State.DOWN ? downMillis : 0;
+            add(member).heardAt = -(member.getLost() ? downMillis + repairMillis : silence);
         }
         review(0);
     }
@@ -81,9 +82,10 @@ final class Roster {
         host.heardAt = now;
         host.oldestView = report.getOldestView();
         host.diskFull = report.getDiskFull();
-        Member described = sender.toBuilder()
-                .setState(host.member.getState())
-                .setLeaving(host.member.getLeaving())
+        Member described = host.member.toBuilder()
+                .setMachine(sender.getMachine())
+                .setZone(sender.getZone())
+                .setRoleValue(sender.getRoleValue())
                 .build();
         if (!described.equals(host.member)) {
             edit(host, described);
@@ -97,7 +99,10 @@ final class Roster {
             long silence = now - host.heardAt;
             host.live = silence < downMillis && !host.removed();
             host.shunned = now < host.shunnedUntil;
-            host.lost = silence >= downMillis + repairMillis;
+            boolean lost = silence >= downMillis + repairMillis;
+            if (lost != host.member.getLost() && !host.removed()) {
+                edit(host, host.member.toBuilder().setLost(lost).build());
+            }
             if (host.live) {
                 oldestView = Math.min(oldestView, host.oldestView);
             }
@@ -128,7 +133,11 @@ final class Roster {
     }
 
     private void edit(Host host, Member member) {
-        LOG.info("Node {} at {} is {}", host.id, member.getAddress(), member.getState());
+        LOG.info(
+                "Node {} at {} is {}",
+                host.id,
+                member.getAddress(),
+                member.getLost() && member.getState() == Member.State.DOWN ? "LOST" : member.getState());
         host.member = member;
         changed.put(host.id, member);
     }

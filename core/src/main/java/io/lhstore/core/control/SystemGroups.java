@@ -47,7 +47,7 @@ final class SystemGroups {
         long size = available >= LARGE ? LARGE : Math.min(SMALL, available);
         List<Host> chosen = new ArrayList<>(fixed);
         candidates.removeIf(host -> fixed.contains(host) || !(current.contains(host) || host.welcoming()));
-        Comparator<Host> preference = Comparator.comparing((Host host) -> host.lost)
+        Comparator<Host> preference = Comparator.comparing((Host host) -> host.member.getLost())
                 .thenComparing(host -> !dedicated(host))
                 .thenComparingLong(host -> count(chosen, host::sharesMachine))
                 .thenComparingLong(host -> count(chosen, host::sharesZone))

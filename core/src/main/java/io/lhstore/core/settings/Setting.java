@@ -53,8 +53,10 @@ public enum Setting {
     EARLY_SPLIT_BYTES(1 << 20),
     /** Splits that may be under way at once, or one for each node if that is more. */
     SPLITS_AT_ONCE(64),
-    /** Moves that a node may be sending, and as many that it may be receiving. */
-    MOVES_PER_NODE(8),
+    /** Moves for the sake of balance that a node may be sending, and as many that it may be receiving. */
+    MOVES_PER_NODE(2),
+    /** The same for repair and drains, which are in a hurry. */
+    REPAIRS_PER_NODE(8),
     /** A move gets another target after this long, plus an allowance for its size. */
     MOVE_PATIENCE_MILLIS(30_000),
     /** The balancer acts on nodes that are further than this from the mean. */

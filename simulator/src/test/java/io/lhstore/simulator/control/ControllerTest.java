@@ -157,6 +157,15 @@ class ControllerTest {
     }
 
     @Test
+    void aNewLeaderGoesOnWithARepairWithoutASecondGracePeriod() {
+        start(8, 2000, 1);
+        cluster.setAlive(7, false);
+        assertThat(cluster.runUntil(() -> cluster.file.snapshots > 0, 60_000)).isPositive();
+        cluster.failOver();
+        assertThat(cluster.runUntil(() -> held(7) == 0, 20_000)).isPositive();
+    }
+
+    @Test
     void drainAndRemoveNeverGoBelowTheReplicaCount() {
         start(5, 64, 1);
         assertThat(remove(1).getDetail()).contains("drain it first");
