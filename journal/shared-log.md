@@ -52,7 +52,7 @@ restart rule.
 ## What went wrong
 
 The first version kept as many spare segments as the log had live ones at each `dropThrough`. A second call that dropped
-nothing then deleted the spares, and the test of reuse saw 41 files made where 5 were needed.
+nothing then deleted the spares, and the test of reuse saw 41 files made for a log of 2 MB.
 
 ## Values are still written twice
 

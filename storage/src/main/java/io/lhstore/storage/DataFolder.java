@@ -63,7 +63,7 @@ public final class DataFolder implements AutoCloseable {
     /**
      * Opens the folder, and creates it if it is missing or empty.
      *
-     * @param memoryBytes bounds the rows' caches and write buffers, which are outside the Java heap
+     * @param memoryBytes bounds the rows' caches and write buffers; all but about a tenth is outside the Java heap
      * @throws IOException with a message for the user, if the folder is in use, foreign or of an unknown format
      * @throws DamagedException if its contents fail a check; see {@link #setAside}
      */

@@ -11,6 +11,7 @@ import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
 import org.rocksdb.HyperClockCache;
+import org.rocksdb.IndexType;
 import org.rocksdb.RocksObject;
 
 /** RocksDB's options for a memory budget. The measurements behind them are in journal/storage-layout.md. */
@@ -87,7 +88,10 @@ final class Tuning implements AutoCloseable {
                 .setTableFormatConfig(new BlockBasedTableConfig()
                         .setBlockCache(cache)
                         .setCacheIndexAndFilterBlocks(true)
-                        .setPinL0FilterAndIndexBlocksInCache(true)
+                        // Whole filters and indexes that outgrow the cache are read again, a megabyte at a time, for
+                        // each key.
+                        .setIndexType(IndexType.kTwoLevelIndexSearch)
+                        .setPartitionFilters(true)
                         .setFilterPolicy(bloom));
     }
 
