@@ -94,6 +94,27 @@ final class Membership {
         }
     }
 
+    /** A member that came back with an empty disk may know of no node that is still in the cluster. */
+    void inviteSilentMember() {
+        List<Member> silent = context.layout.members().stream()
+                .filter(member -> member.getState() == Member.State.DOWN)
+                .toList();
+        if (!silent.isEmpty()) {
+            context.outbox.send(
+                    silent.get(context.random.nextInt(silent.size())).getAddress(),
+                    PeerMessage.newBuilder().setJoin(self()).build());
+        }
+    }
+
+    /** A node with no cluster asks whoever has called it. */
+    void onInvitation(Member inviter) {
+        if (inviter.getId() != 0) {
+            context.outbox.send(
+                    inviter.getAddress(),
+                    PeerMessage.newBuilder().setJoin(self()).build());
+        }
+    }
+
     /** @throws IllegalArgumentException with a message for the operator */
     void init(AdminRequest.Init init) {
         if (isMember()) {

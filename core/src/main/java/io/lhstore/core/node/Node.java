@@ -86,7 +86,9 @@ public final class Node {
         for (PeerMessage message : frame.getPeerList()) {
             if (message.hasWelcome()) {
                 membership.onWelcome(from, message.getWelcome());
-            } else if (message.hasJoin() && membership.isMember() && !membership.answerJoin(message.getJoin())) {
+            } else if (message.hasJoin() && !membership.isMember()) {
+                membership.onInvitation(message.getJoin());
+            } else if (message.hasJoin() && !membership.answerJoin(message.getJoin())) {
                 reporter.introduce(message.getJoin());
             }
         }

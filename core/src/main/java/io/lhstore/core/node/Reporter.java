@@ -73,6 +73,9 @@ final class Reporter {
             askAnybody(report);
         }
         deliver(leader, report);
+        if (control() != null && reports % ROTATION == 0) {
+            membership.inviteSilentMember();
+        }
     }
 
     /** Asks the control group for an id for a new node, which goes on asking until the table has it. */

@@ -7,8 +7,10 @@ import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.protocol.Range;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Batches the node's use of its rows. Changes are written a tick's worth at a time, and only after the log records
@@ -31,7 +33,7 @@ public final class SharedRows {
     private boolean hurried;
 
     /** Each does its read, and returns what to do with the result on the node's thread. */
-    private List<Function<Rows, Runnable>> reads = new ArrayList<>();
+    private List<Function<Rows, Fetched>> reads = new ArrayList<>();
 
     SharedRows(Environment environment, SharedLog log, long batchBytes) {
         this.environment = environment;
@@ -59,10 +61,14 @@ public final class SharedRows {
     }
 
     public <T> void read(Function<Rows, T> read, Consumer<T> done) {
-        reads.add(rows -> {
+        enqueue(rows -> {
             T result = read.apply(rows);
-            return () -> done.accept(result);
+            return new Fetched(() -> done.accept(result), valueBytes(result));
         });
+    }
+
+    private void enqueue(Function<Rows, Fetched> read) {
+        reads.add(read);
         if (reads.size() == READS_PER_TASK) {
             startReads();
         }
@@ -144,15 +150,35 @@ public final class SharedRows {
         if (reads.isEmpty()) {
             return;
         }
-        List<Function<Rows, Runnable>> batch = reads;
+        List<Function<Rows, Fetched>> batch = reads;
         reads = new ArrayList<>();
-        environment
-                .workers()
-                .run(
-                        Lane.READ,
-                        () -> batch.stream()
-                                .map(read -> read.apply(environment.rows()))
-                                .toList(),
-                        results -> results.forEach(Runnable::run));
+        environment.workers().run(Lane.READ, () -> fetch(batch), fetched -> {
+            fetched.forEach(result -> result.done().run());
+            batch.subList(fetched.size(), batch.size()).forEach(this::enqueue);
+        });
     }
+
+    /** Stops early after large values: all of them at once might not fit in memory. */
+    private List<Fetched> fetch(List<Function<Rows, Fetched>> batch) {
+        List<Fetched> fetched = new ArrayList<>(batch.size());
+        for (long bytes = 0;
+                fetched.size() < batch.size() && bytes < batchBytes;
+                bytes += fetched.getLast().bytes()) {
+            fetched.add(batch.get(fetched.size()).apply(environment.rows()));
+        }
+        return fetched;
+    }
+
+    private static long valueBytes(@Nullable Object result) {
+        return switch (result) {
+            case RowChange.Version version ->
+                version.value() == null ? 0 : version.value().size();
+            case Optional<?> found -> valueBytes(found.orElse(null));
+            case Rows.Page page ->
+                page.versions().stream().mapToLong(SharedRows::valueBytes).sum();
+            case null, default -> 0;
+        };
+    }
+
+    private record Fetched(Runnable done, long bytes) {}
 }

@@ -41,6 +41,9 @@ public final class BucketService implements Service {
     @Override
     public void serve(Call call) {
         Request request = call.request();
+        if ((request.hasGet() || request.hasScan()) && SafePoint.refuses(call, context.safePoint(), context)) {
+            return;
+        }
         switch (request.getOperationCase()) {
             case GET -> gets.serve(call);
             case SCAN -> scans.serve(call);

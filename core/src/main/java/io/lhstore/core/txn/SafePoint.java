@@ -5,7 +5,7 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.protocol.wire.Response.Code;
 
-/** The refusal of what is too old. It comes after any read of the rows, since clean-up may run during the read. */
+/** The refusal of what is too old. It is repeated after a read of the rows, since clean-up may run during the read. */
 final class SafePoint {
     private SafePoint() {}
 
