@@ -109,6 +109,10 @@ the cleaner how much is live, and when an idle node should compact.
 
 - That RocksDB would cost the 3 to 5 µs a put of the design-study figures. That is the insertion alone.
 - That blob files would carry the pages.
+- That RocksDB refuses a read below the low mark as soon as it is raised. It does so only from its next flush on. Until
+  then a stale snapshot's read found a version whose value file was freed, and the node took that for damage and gave up
+  a sound disk. A chaos run found it; the model test never read below the safe point, and now does. The rows now check
+  the mark themselves.
 - That CPU would be the limit. The disk was.
 
 ## Known limits

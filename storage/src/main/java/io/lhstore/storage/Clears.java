@@ -25,7 +25,7 @@ final class Clears {
         recent = Stream.concat(recent.stream(), Stream.of(clear)).toList();
     }
 
-    /** RocksDB itself now refuses reads below this stamp. */
+    /** Reads below this stamp are now refused. */
     synchronized void forgetBelow(long stamp) {
         recent = recent.stream().filter(clear -> clear.stamp >= stamp).toList();
     }

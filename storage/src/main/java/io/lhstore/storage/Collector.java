@@ -13,9 +13,9 @@ final class Collector {
 
     private final Database database;
     private final RowWriter writer;
-    private final Clears clears;
+    private final History history;
 
-    /** RocksDB refuses reads below this stamp, and keeps only each key's last version below it. */
+    /** Reads below this stamp are refused, and RocksDB keeps only each key's last version below it. */
     private long floor;
 
     /** Where the sweep of the notes goes on, or null between sweeps. */
@@ -24,10 +24,10 @@ final class Collector {
     /** The next sweep waits until all that the last one saw has expired, so each note is visited about twice. */
     private long nextSweep;
 
-    Collector(Database database, RowWriter writer, Clears clears) {
+    Collector(Database database, RowWriter writer, History history) {
         this.database = database;
         this.writer = writer;
-        this.clears = clears;
+        this.history = history;
     }
 
     /** Returns a floor that is durable, which is this one unless RocksDB refused it. */
@@ -36,7 +36,7 @@ final class Collector {
             String error = NativeLibrary.raiseHistoryFloor(database.rocks, database.versions, Stored.stampBytes(stamp));
             if (error == null) {
                 floor = stamp;
-                clears.forgetBelow(stamp);
+                history.refuseBelow(stamp);
             } else {
                 // It is higher already, from before a restart, or the disk is full. Worse trouble also fails writes.
                 LOG.debug("The history floor stays below {}: {}", stamp, error);

@@ -1,7 +1,6 @@
 package io.lhstore.storage;
 
 import com.google.protobuf.ByteString;
-import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.RowChange.Version;
 import java.nio.ByteBuffer;
 import java.util.Objects;
@@ -24,6 +23,9 @@ final class History implements AutoCloseable {
     private final NewestCache cache;
     private final KeyFilter filter;
     private final View newest = new View(View.NEWEST, null);
+
+    /** RocksDB refuses reads below its floor after a start, but below a raised one only from its next flush on. */
+    private volatile long floor;
 
     History(Database database, Staging staging, Clears clears, ValueLog values, NewestCache cache, KeyFilter filter) {
         this.filter = filter;
@@ -57,6 +59,12 @@ final class History implements AutoCloseable {
         cache.written(key, value.array(), value.limit(), isLarge);
     }
 
+    /** To be called before anything below the stamp is freed or forgotten. */
+    void refuseBelow(long stamp) {
+        floor = stamp;
+        clears.forgetBelow(stamp);
+    }
+
     void cleared() {
         cache.clear();
     }
@@ -88,7 +96,7 @@ final class History implements AutoCloseable {
             if (version != null) {
                 return version;
             }
-            // The value was moved after the lookup, so another lookup leads elsewhere.
+            // The value was moved, or the floor rose, after the lookup. Another leads elsewhere or nowhere.
             Stored again = around(newest(found.key), time).before();
             if (again != null && again.stamp() == found.stamp()) {
                 throw lostValue();
@@ -98,8 +106,9 @@ final class History implements AutoCloseable {
         return null;
     }
 
-    static DamagedException lostValue() {
-        return new DamagedException("The rows point to a value whose file is gone", null);
+    /** A file that the disk lost is found at the start. This would be a bug, and no reason to give up the disk. */
+    static IllegalStateException lostValue() {
+        return new IllegalStateException("The rows point to a value whose file was freed");
     }
 
     /**
@@ -157,7 +166,8 @@ final class History implements AutoCloseable {
             return database.rocks.get(newest.options, key);
         }
         try (View view = new View(stamp, snapshot)) {
-            return database.rocks.get(view.options, key);
+            byte[] value = database.rocks.get(view.options, key);
+            return stamp < floor ? null : value;
         } catch (RocksDBException e) {
             if (Database.is(e, Status.Code.InvalidArgument)) {
                 return null;

@@ -61,7 +61,7 @@ final class RocksRows implements Rows, AutoCloseable {
         history = new History(database, staging, clears, values, cache, filter);
         writer = new RowWriter(database, staging, values, history, clears, sample);
         scans = new Scans(database, staging, clears, history, writer);
-        collector = new Collector(database, writer, clears);
+        collector = new Collector(database, writer, history);
         cleaner = new ValueCleaner(values, history, writer, sample, disk);
         compactor = new Compactor(database, writer, sample);
     }

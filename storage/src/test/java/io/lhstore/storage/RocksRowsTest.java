@@ -219,6 +219,26 @@ class RocksRowsTest extends RowsContract {
     }
 
     @Test
+    void aReadBelowTheSafePointWhoseValueWasFreedIsNoDamage() {
+        for (int round = 1; round <= 1000; round++) {
+            write(version(KEY, round * 10, "v".repeat(4000)));
+        }
+        rows.flush();
+        for (int i = 0; i < 3; i++) {
+            rows.collect(5);
+            rows.flush();
+        }
+        rows.collect(1 << 20);
+        assertThat(metric("rows_value_file_bytes")).isLessThan(3_500_000);
+        for (int run = 0; run < 2; run++) {
+            assertThat(rows.read(KEY, 11)).isNull();
+            assertThat(rows.scan(KEY, KEY, -1, 11, 1, 1).versions()).isEmpty();
+            assertThat(drain(rows.export(Range.ALL))).containsExactly(version(KEY, 10_000, "v".repeat(4000)));
+            rows = restart();
+        }
+    }
+
+    @Test
     void callsAfterClosingFail() {
         write(version(KEY, 10, "v"));
         Rows.Export export = rows.export(Range.ALL);

@@ -210,6 +210,11 @@ class RowsModelTest {
     }
 
     private void checkKey(ByteString key) {
+        // The node refuses a time below the safe point only after the call, so any answer will do, but no failure.
+        long tooOld = random.nextLong(safePoint);
+        rows.read(key, tooOld);
+        rows.outcome(key, tooOld);
+        rows.scan(key, key, -1, tooOld, 5, 10_000);
         long time = anyTime();
         assertThat(unlessDeletion(rows.read(key, time))).isEqualTo(model.live(key, time));
         var next = model.versions.getOrDefault(key, new TreeMap<>()).higherEntry(time);
