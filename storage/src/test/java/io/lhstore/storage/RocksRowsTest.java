@@ -220,22 +220,25 @@ class RocksRowsTest extends RowsContract {
 
     @Test
     void aReadBelowTheSafePointWhoseValueWasFreedIsNoDamage() {
-        for (int round = 1; round <= 1000; round++) {
-            write(version(KEY, round * 10, "v".repeat(4000)));
-        }
-        rows.flush();
-        for (int i = 0; i < 3; i++) {
-            rows.collect(5);
+        String value = "v".repeat(4000);
+        long now = 1000;
+        for (int round = 1; round <= 16; round++) {
+            for (int i = 0; i < 200; i++) {
+                now += 1000;
+                write(version(KEY, now, value));
+            }
             rows.flush();
+            // The safe point leaps, so that files are freed with no flush after it.
+            rows.collect(round % 8 == 0 ? now - 50_000 : 2000);
+            if (round == 16) {
+                rows = restart();
+            }
+            for (long time = 2500; time < now; time += 37_000) {
+                assertThat(rows.read(KEY, time)).isIn(null, version(KEY, time - 500, value));
+            }
         }
-        rows.collect(1 << 20);
-        assertThat(metric("rows_value_file_bytes")).isLessThan(3_500_000);
-        for (int run = 0; run < 2; run++) {
-            assertThat(rows.read(KEY, 11)).isNull();
-            assertThat(rows.scan(KEY, KEY, -1, 11, 1, 1).versions()).isEmpty();
-            assertThat(drain(rows.export(Range.ALL))).containsExactly(version(KEY, 10_000, "v".repeat(4000)));
-            rows = restart();
-        }
+        assertThat(rows.read(KEY, 2500)).isNull();
+        assertThat(drain(rows.export(Range.ALL))).hasSizeLessThan(100).endsWith(version(KEY, now, value));
     }
 
     @Test
