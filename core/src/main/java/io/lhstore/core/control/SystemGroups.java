@@ -90,6 +90,10 @@ final class SystemGroups {
             holders.stream().filter(host -> !current.contains(host)).forEach(incumbents::add);
         }
         List<Host> chosen = choose(roster.all(), List.of(), incumbents);
+        if (chosen.size() < Math.min(SMALL, current.size())) {
+            // There is nobody to go back to, and what holds the move up may be an old member that is leaving.
+            chosen = choose(roster.all(), List.of(), current);
+        }
         boolean same = chosen.size() == current.size() && current.containsAll(chosen);
         if ((same && (!moving || current.getFirst().live)) || chosen.size() < Math.min(SMALL, current.size())) {
             return;

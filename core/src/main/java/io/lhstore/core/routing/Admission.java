@@ -9,6 +9,9 @@ import io.lhstore.protocol.wire.Response.Code;
 
 /** Sheds the work that starts transactions, so that the work that ends them gets through. */
 public final class Admission {
+    /** Even an idle node always has a few records on their way. */
+    private static final long IDLE_BACKLOG_BYTES = 64 << 10;
+
     private final Context context;
     private final long requestLimit;
     private final long backlogLimit;
@@ -31,7 +34,7 @@ public final class Admission {
 
     /** A new leader serves only once its rows are written, and slowly while its code is cold. */
     public boolean isStrained() {
-        return context.now() < warmUpMillis || context.backlogBytes() > backlogLimit / 16;
+        return context.now() < warmUpMillis || context.backlogBytes() > Math.max(backlogLimit / 16, IDLE_BACKLOG_BYTES);
     }
 
     public void observeFreeSpace(long bytes) {
