@@ -1,6 +1,5 @@
 package io.lhstore.bench.chaos;
 
-import io.lhstore.client.admin.Admin;
 import io.lhstore.client.admin.Status;
 import io.lhstore.server.LocalCluster;
 import java.io.IOException;
@@ -51,7 +50,7 @@ final class Nemesis {
 
     private final LocalCluster cluster;
     private final Switchboard network;
-    private final Admin admin;
+    private final Operator operator;
     private final Journal journal;
     private final Random random;
     private final int firstSize;
@@ -61,10 +60,16 @@ final class Nemesis {
     private final Set<Integer> killed = new TreeSet<>();
     private final Set<Integer> paused = new TreeSet<>();
 
-    Nemesis(LocalCluster cluster, Switchboard network, Admin admin, Journal journal, List<Fault> faults, long seed) {
+    Nemesis(
+            LocalCluster cluster,
+            Switchboard network,
+            Operator operator,
+            Journal journal,
+            List<Fault> faults,
+            long seed) {
         this.cluster = cluster;
         this.network = network;
-        this.admin = admin;
+        this.operator = operator;
         this.journal = journal;
         this.faults = faults;
         random = new Random(seed);
@@ -99,7 +104,7 @@ final class Nemesis {
     private void inflict(Fault fault, int node) {
         requireNoCrash();
         switch (fault) {
-            case WIPE, OLD_DISK, REPLACE_NODE, DRAIN_NODE -> Patience.awaitHealth(admin);
+            case WIPE, OLD_DISK, REPLACE_NODE, DRAIN_NODE -> operator.awaitHealth();
             default -> {}
         }
         journal.count(fault.name());
@@ -138,7 +143,7 @@ final class Nemesis {
             case DRAIN_NODE -> {
                 add();
                 if (members.size() > firstSize) {
-                    admin.drain(node);
+                    operator.command(admin -> admin.drain(node));
                 }
             }
         }
@@ -155,7 +160,7 @@ final class Nemesis {
             kill(node);
             copy(cluster.data(node), oldCopy(node));
             restart(node);
-            Patience.awaitHealth(admin);
+            operator.awaitHealth();
             rest(2000);
         }
         loseDisk(node, () -> copy(oldCopy(node), cluster.data(node)));
@@ -183,26 +188,28 @@ final class Nemesis {
     private void replace(int node) {
         add();
         if (members.size() > firstSize) {
-            Patience.awaitHealth(admin);
+            operator.awaitHealth();
             forget(node);
             remove(node);
-            Patience.awaitHealth(admin);
+            operator.awaitHealth();
         }
     }
 
     private void retire(int node) {
         awaitMember(node, "empty", member -> member.up() && member.replicas() == 0);
-        Patience.awaitHealth(admin);
+        operator.awaitHealth();
         remove(node);
         forget(node);
-        Patience.awaitHealth(admin);
+        operator.awaitHealth();
     }
 
     private void remove(int node) {
-        if (!admin.remove(node)) {
-            throw new IllegalStateException(
-                    "stuck removing node " + node + ": " + admin.status().problems());
-        }
+        operator.command(admin -> {
+            if (!admin.remove(node)) {
+                throw new IllegalStateException(
+                        "stuck removing node " + node + ": " + admin.status().problems());
+            }
+        });
     }
 
     private void add() {
@@ -216,7 +223,7 @@ final class Nemesis {
 
     private void awaitMember(int node, String state, Predicate<Status.Node> reached) {
         Patience.await("node " + node + " being " + state, () -> {
-            List<Status.Node> found = admin.status().nodes().stream()
+            List<Status.Node> found = operator.status().nodes().stream()
                     .filter(member -> member.id() == node)
                     .toList();
             return found.stream().anyMatch(reached) ? null : found.toString();

@@ -1,7 +1,6 @@
 package io.lhstore.bench.chaos;
 
 import io.lhstore.client.UnavailableException;
-import io.lhstore.client.admin.Admin;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,14 +21,6 @@ final class Patience {
             }
             Journal.sleep(POLL);
         }
-    }
-
-    /** Then every replica is proven, so one more disk may be lost. */
-    static void awaitHealth(Admin admin) {
-        await("health", () -> {
-            var status = admin.status();
-            return status.healthy() ? null : status.problems().toString();
-        });
     }
 
     private static @Nullable String ask(Supplier<@Nullable String> obstacle) {
