@@ -12,7 +12,8 @@ import java.util.List;
 
 /** Measures one of three nodes that each hold 1,000 idle replicas. Takes an empty folder; docs/monitoring.md has more. */
 final class IdleNodeBenchmark {
-    private static final Duration WINDOW = Duration.ofSeconds(20);
+    private static final Duration WINDOW = Duration.ofSeconds(25);
+    private static final Duration WARM_UP = Duration.ofSeconds(75);
 
     private IdleNodeBenchmark() {}
 
@@ -25,7 +26,7 @@ final class IdleNodeBenchmark {
                 .temporary();
         try (LocalCluster cluster = LocalCluster.at(Path.of(arguments[0])).up(options);
                 Store store = cluster.builder().connect()) {
-            Thread.sleep(WINDOW);
+            Thread.sleep(WARM_UP);
             report("idle", cluster);
 
             List<Caller> callers = new ArrayList<>();
