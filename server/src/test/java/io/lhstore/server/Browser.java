@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ record Browser(Path program, Path profile) {
     }
 
     /** The document once its script has fetched and drawn. */
-    String render(String url) throws IOException, InterruptedException {
+    String render(String url) {
         List<String> command = new ArrayList<>(List.of(
                 program.toString(),
                 "--headless",
@@ -40,11 +41,15 @@ record Browser(Path program, Path profile) {
         if (System.getProperty("user.name").equals("root")) {
             command.add("--no-sandbox");
         }
-        Process process = new ProcessBuilder(command)
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
-                .start();
-        String document = new String(process.getInputStream().readAllBytes(), UTF_8);
-        process.waitFor();
-        return document;
+        try {
+            Process process = new ProcessBuilder(command)
+                    .redirectError(ProcessBuilder.Redirect.DISCARD)
+                    .start();
+            String document = new String(process.getInputStream().readAllBytes(), UTF_8);
+            process.onExit().join();
+            return document;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

@@ -237,22 +237,18 @@ class ServingTest {
     }
 
     @Test
-    void theConsoleDrawsTheClusterInABrowserAndKeysStayText(@TempDir Path profile) throws Exception {
+    void theConsoleDrawsTheClusterInABrowserAndKeysStayText(@TempDir Path profile) {
         Browser browser = Browser.onPath(profile);
         String markup = "<img src=x onerror=\"document.title='ran'\">é";
-        String page = await().atMost(Duration.ofSeconds(90))
-                .until(
-                        () -> {
-                            Transaction tx = store.begin();
-                            tx.put(Key.of(markup, Long.toString(tx.timestamp())), NEW);
-                            Crashes.dieAt(tx, Crashes.Stage.ALL_LOCKS);
-                            return browser.render("http://" + cluster.address(2) + "/");
-                        },
-                        html -> html.contains("onerror") && html.contains(">Healthy<"));
+        Transaction owner = store.begin();
+        owner.put(Key.of(markup), NEW);
+        CompletableFuture<String> drawn = new CompletableFuture<>();
+        Crashes.stallAtLocks(owner, () -> drawn.complete(browser.render("http://" + cluster.address(2) + "/")));
+        String page = drawn.join();
         assertThat(page)
                 .contains("&lt;img src=x onerror=\"document.title='ran'\"&gt;é", "<title>lhstore</title>")
                 .doesNotContain("<img")
-                .contains("27 buckets, level 4, split pointer 11", "5 of 5 nodes up", cluster.address(5))
+                .contains("27 buckets, level 4, split pointer 11", ">Healthy<", "5 of 5 nodes up", cluster.address(5))
                 .containsPattern("class=\"cell pointer[^\"]*\" title=\"bucket 11\"")
                 .containsPattern("class=\"cell [^\"]*locked\" title=\"bucket "
                         + store.admin().locate(markup.getBytes(UTF_8)).bucket() + "\"");
