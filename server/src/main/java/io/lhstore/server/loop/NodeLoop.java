@@ -4,6 +4,7 @@ import io.lhstore.client.net.Transport;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 
 /**
@@ -17,6 +18,7 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private Runnable flush = () -> {};
     private LongConsumer turnNanos = nanos -> {};
+    private final Pace pace = new Pace();
     private boolean busy;
     private long busySince;
 
@@ -56,7 +58,9 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
         if (busy) {
             guard(flush);
             busy = false;
-            turnNanos.accept(System.nanoTime() - busySince);
+            long now = System.nanoTime();
+            turnNanos.accept(now - busySince);
+            LockSupport.parkNanos(pace.restAfterTurn(busySince, now));
         }
         return super.runIo();
     }
