@@ -29,6 +29,9 @@ final class Facts {
     private static final Comparator<GroupFact> BY_AGE =
             Comparator.comparingInt(GroupFact::getLevel).thenComparingLong(GroupFact::getConfigIndex);
 
+    /** Bounds a log entry, and the time to make it. The facts beyond are heard again. */
+    private static final int MOST_PER_CHANGE = 8192;
+
     private final Plan plan;
     private final SafePoint safePoint;
     /** The newest fact of each group that may change the table. A leader repeats its fact until the table agrees. */
@@ -62,6 +65,9 @@ final class Facts {
     /** Parents come before their children, whose numbers are higher. */
     void record() {
         for (Heard heard : news.values()) {
+            if (plan.changes().size() >= MOST_PER_CHANGE) {
+                break;
+            }
             int group = heard.fact().getGroup();
             Placement placement = plan.find(group);
             if (placement == null) {
