@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * {@link #flush}, all on one thread. Futures complete on that thread, inside those calls.
  */
 public final class Engine {
+    private static final int READS_AT_ONCE = 1024;
+
     final Options options;
     final Timers timers = new Timers();
     final Tally tally = new Tally();
@@ -28,6 +30,9 @@ public final class Engine {
     final Oracle oracle;
     final Renewals renewals;
     final Admission admission;
+    /** For the reads of snapshots, call by call, since a snapshot may stay open for hours. */
+    final Admission readAdmission;
+
     boolean hurried;
     private final Peers peers;
     private final Router router;
@@ -42,6 +47,7 @@ public final class Engine {
         this.oracle = new Oracle(timers, calls);
         this.renewals = new Renewals(timers, calls);
         this.admission = new Admission(timers, options.maxTransactions());
+        this.readAdmission = new Admission(timers, READS_AT_ONCE);
     }
 
     /** Sets the time, in milliseconds from any origin, and does what is due. */
@@ -74,6 +80,7 @@ public final class Engine {
     public void flush() {
         hurried = false;
         admission.admit();
+        readAdmission.admit();
         oracle.flush();
         calls.flush();
     }
@@ -150,6 +157,7 @@ public final class Engine {
     /** Fails what has not reached its commit, and completes once the rest, and all clean-up, has been delivered. */
     public CompletableFuture<Void> close() {
         admission.close();
+        readAdmission.close();
         oracle.close();
         return calls.close();
     }

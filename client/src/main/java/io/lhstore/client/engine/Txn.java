@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -81,14 +82,16 @@ public final class Txn {
             }
             return readFailure(response);
         };
-        return start(deadline)
-                .thenCompose(timestamp -> new Batch(
-                                engine.calls,
-                                keys.size(),
-                                deadline,
-                                i -> Engine.request(keys.get(i), timestamp).setGet(Request.Get.getDefaultInstance()),
-                                judge)
-                        .run())
+        return read(
+                        deadline,
+                        timestamp -> new Batch(
+                                        engine.calls,
+                                        keys.size(),
+                                        deadline,
+                                        i -> Engine.request(keys.get(i), timestamp)
+                                                .setGet(Request.Get.getDefaultInstance()),
+                                        judge)
+                                .run())
                 .thenApply(done -> values);
     }
 
@@ -96,8 +99,8 @@ public final class Txn {
     public CompletableFuture<Page> scan(ByteString prefix, ByteString from, int limit) {
         long deadline = engine.deadline();
         Request.Scan.Builder scan = Request.Scan.newBuilder().setPrefix(prefix).setLimit(limit);
-        return start(deadline)
-                .thenCompose(
+        return read(
+                        deadline,
                         timestamp -> engine.call(Engine.request(from, timestamp).setScan(scan), deadline))
                 .thenApply(response -> {
                     StoreException failure = readFailure(response);
@@ -106,6 +109,18 @@ public final class Txn {
                     }
                     return new Page(response.getEntriesList(), response.getResume());
                 });
+    }
+
+    /** A rerunnable transaction is admitted as a whole. Any other read waits for a place of its own. */
+    private <T> CompletableFuture<T> read(long deadline, Function<Long, CompletableFuture<T>> atStart) {
+        if (attempts != null) {
+            return start(deadline).thenCompose(atStart);
+        }
+        return engine.readAdmission
+                .enter(deadline)
+                .thenCompose(admitted -> start(deadline)
+                        .thenCompose(atStart)
+                        .whenComplete((result, failure) -> engine.readAdmission.leave()));
     }
 
     private @Nullable StoreException readFailure(Response response) {
