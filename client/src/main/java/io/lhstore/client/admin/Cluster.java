@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Questions to particular nodes. None of them needs a quorum. */
@@ -25,6 +26,7 @@ final class Cluster {
 
     private static final int INSPECT_MILLIS = 3000;
     private static final int POLL_MILLIS = 50;
+    private static final int OTHERS_ASKED = 8;
 
     /** What each address said, or why it said nothing. */
     record Answers(Map<String, NodeInfo> infos, Map<String, String> failures) {}
@@ -73,10 +75,14 @@ final class Cluster {
         return ask(address, request, Math.min(INSPECT_MILLIS, driver.timeoutMillis()));
     }
 
-    /** The table of the first given address to show that it has one. Fails at once if none has. */
+    /** The table of the first node, given or learned of, to show that it has one. Fails at once if none has. */
     Layout layout() {
         CompletableFuture<String> first = new CompletableFuture<>();
-        List<CompletableFuture<Response>> asked = seeds().stream()
+        List<String> known =
+                Driver.join(driver.submit(engine -> CompletableFuture.completedFuture(engine.knownAddresses())));
+        List<CompletableFuture<Response>> asked = Stream.concat(
+                        seeds().stream(), known.stream().limit(OTHERS_ASKED))
+                .distinct()
                 .map(seed -> inspect(seed, BRIEF).thenApply(response -> {
                     if (response.getInfo().getTableVersion() > 0) {
                         first.complete(seed);

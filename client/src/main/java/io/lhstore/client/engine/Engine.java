@@ -150,6 +150,11 @@ public final class Engine {
         return call(address == null ? null : peers.at(address), request.toBuilder(), timers.now() + timeoutMillis);
     }
 
+    /** The nodes that this client has learned of, which may by now be none of those that it was given. */
+    public List<String> knownAddresses() {
+        return router.knownAddresses();
+    }
+
     public Statistics statistics() {
         return tally.statistics(router.image());
     }

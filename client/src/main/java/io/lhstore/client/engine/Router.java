@@ -47,6 +47,13 @@ final class Router {
         this.everyone = seeds.stream().map(peers::at).toList();
     }
 
+    List<String> knownAddresses() {
+        return layout.members().stream()
+                .filter(member -> member.getState() == Member.State.UP)
+                .map(Member::getAddress)
+                .toList();
+    }
+
     int image() {
         return image;
     }

@@ -118,7 +118,12 @@ public final class Node {
         if (membership.isMember()) {
             checkpoints.syncLog();
         }
-        context.outbox.flush(context.self(), admission.isDiskFull(), admission.isStrained());
+        context.outbox.flush(this::sign);
+    }
+
+    /** Whether latency now matters more than large batches, for this node or a peer. */
+    public boolean isHurried() {
+        return context.isHurried() || context.peers.anyHurried(context.now());
     }
 
     public NodeInfo inspect(Request.Inspect what) {
@@ -134,8 +139,18 @@ public final class Node {
         return info.build();
     }
 
+    private Frame.Builder sign(Frame.Builder frame) {
+        return frame.setCluster(context.layout.parameters().getCluster())
+                .setFrom(context.self())
+                .setBuckets(context.layout.buckets())
+                .setTableVersion(context.layout.version())
+                .setDiskFull(admission.isDiskFull())
+                .setStrained(admission.isStrained())
+                .setHurried(context.isHurried());
+    }
+
     private void receiveFromPeer(int from, Frame frame) {
-        context.peers.heard(from, frame.getDiskFull(), frame.getStrained(), context.now());
+        context.peers.heard(frame, context.now());
         frame.getRaftList().forEach(message -> replicas.receive(from, message));
         frame.getResponsesList().forEach(router::answered);
         frame.getRequestsList().forEach(request -> router.fromPeer(from, request));

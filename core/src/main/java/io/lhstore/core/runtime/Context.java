@@ -32,6 +32,7 @@ public final class Context {
 
     private int self;
     private long safePoint;
+    private long hurriedUntil;
 
     public Context(Settings settings, Environment environment) {
         this.settings = settings;
@@ -61,6 +62,15 @@ public final class Context {
             safePoint = timestamp;
             log.append(LogRecord.newBuilder().setSafePoint(timestamp).build());
         }
+    }
+
+    /** A long queue for a hot row here moves only as fast as one transaction goes round. */
+    public void hurry() {
+        hurriedUntil = now() + settings.get(Setting.HEARTBEAT_MILLIS);
+    }
+
+    public boolean isHurried() {
+        return now() < hurriedUntil;
     }
 
     public long now() {

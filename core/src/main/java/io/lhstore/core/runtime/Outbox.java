@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers all that the node has for one peer or client into one frame, whichever groups it is about. */
@@ -81,16 +82,10 @@ public final class Outbox {
         draft.frame.addResponses(response);
     }
 
-    public void flush(int self, boolean diskFull, boolean strained) {
+    /** @param sender fills in what a frame says about this node */
+    public void flush(UnaryOperator<Frame.Builder> sender) {
         for (Draft draft : drafts) {
-            Frame frame = draft.frame
-                    .setCluster(layout.parameters().getCluster())
-                    .setFrom(self)
-                    .setBuckets(layout.buckets())
-                    .setTableVersion(layout.version())
-                    .setDiskFull(diskFull)
-                    .setStrained(strained)
-                    .build();
+            Frame frame = sender.apply(draft.frame).build();
             if (draft.address != null) {
                 network.send(draft.address, frame);
             } else if (draft.node == 0) {

@@ -1,5 +1,6 @@
 package io.lhstore.core.runtime;
 
+import io.lhstore.protocol.wire.Frame;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -14,6 +15,7 @@ public final class Peers {
     private final Int2LongMap suspectUntil = new Int2LongOpenHashMap();
     private final Int2LongMap strainedUntil = new Int2LongOpenHashMap();
     private final IntSet full = new IntOpenHashSet();
+    private long hurriedUntil;
     private long oldestView;
 
     /** No live node routes under an older table than this. */
@@ -25,13 +27,17 @@ public final class Peers {
         oldestView = Math.max(oldestView, version);
     }
 
-    public void heard(int node, boolean diskFull, boolean strained, long now) {
-        if (strained) {
+    public void heard(Frame frame, long now) {
+        int node = frame.getFrom();
+        if (frame.getHurried()) {
+            hurriedUntil = now + STRAIN_MILLIS;
+        }
+        if (frame.getStrained()) {
             strainedUntil.put(node, now + STRAIN_MILLIS);
         }
         heardAt.put(node, now);
         suspectUntil.remove(node);
-        if (diskFull) {
+        if (frame.getDiskFull()) {
             full.add(node);
         } else {
             full.remove(node);
@@ -53,6 +59,10 @@ public final class Peers {
 
     public boolean isStrained(int node, long now) {
         return now < strainedUntil.get(node);
+    }
+
+    public boolean anyHurried(long now) {
+        return now < hurriedUntil;
     }
 
     public boolean anyFull() {

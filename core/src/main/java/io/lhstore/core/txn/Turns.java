@@ -30,6 +30,8 @@ final class Turns {
         private long donor;
     }
 
+    private static final int LONG_QUEUE = 6;
+
     private final Context context;
     private final Consumer<Cell> onIdle;
     private final long turnMillis;
@@ -61,6 +63,9 @@ final class Turns {
         } else {
             queue.waiting.put(ticket, new Waiter(call, cell.lock == null ? 0 : cell.lock.getStart()));
             cell.wanted |= cell.lock != null;
+            if (queue.waiting.size() >= LONG_QUEUE) {
+                context.hurry();
+            }
         }
         grant(cell, queue);
     }

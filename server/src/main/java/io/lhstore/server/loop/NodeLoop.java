@@ -5,6 +5,7 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
 /**
@@ -19,6 +20,7 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
     private Runnable flush = () -> {};
     private LongConsumer turnNanos = nanos -> {};
     private final Pace pace = new Pace();
+    private BooleanSupplier hurried = () -> false;
     private boolean busy;
     private long busySince;
 
@@ -30,6 +32,11 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
     public void endTurnsWith(Runnable flush, LongConsumer turnNanos) {
         this.flush = flush;
         this.turnNanos = turnNanos;
+    }
+
+    /** From this loop's thread: says when turns must follow each other with no rest. */
+    public void hurryWhile(BooleanSupplier hurried) {
+        this.hurried = hurried;
     }
 
     /** From this loop's thread. */
@@ -60,7 +67,10 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
             busy = false;
             long now = System.nanoTime();
             turnNanos.accept(now - busySince);
-            LockSupport.parkNanos(pace.restAfterTurn(busySince, now));
+            long rest = pace.restAfterTurn(busySince, now);
+            if (!hurried.getAsBoolean()) {
+                LockSupport.parkNanos(rest);
+            }
         }
         return super.runIo();
     }
