@@ -22,6 +22,7 @@ import io.lhstore.server.net.Caller;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -175,6 +176,20 @@ class ServingTest {
         assertThatThrownBy(() -> write("x".repeat(Limits.ROW_BYTES), 1, NEW))
                 .isInstanceOf(LimitExceededException.class);
         assertThat(read(List.of(key, Key.of("largest1")))).containsOnlyKeys(key).containsEntry(key, largest);
+    }
+
+    @Test
+    void readersOfALargeValueMayAskForMoreThanTheNodesHeap() {
+        byte[] largest = new byte[Limits.VALUE_BYTES];
+        new Random(2).nextBytes(largest);
+        Key key = write("popular", 1, largest).getFirst();
+        try (Store patient = cluster.builder().timeout(Duration.ofSeconds(100)).connect()) {
+            List<CompletableFuture<Boolean>> readers = IntStream.range(0, 40)
+                    .mapToObj(reader -> patient.transactAsync(
+                            tx -> Arrays.equals(tx.get(key).orElseThrow(), largest)))
+                    .toList();
+            assertThat(readers).allMatch(CompletableFuture::join);
+        }
     }
 
     @Test
