@@ -52,6 +52,11 @@ public final class Failover extends AtPeak {
             lab.cluster.resume(number);
         }
         double healing = lab.await("the cluster is healthy", Duration.ofMinutes(2), Status::healthy);
+        lab.await(
+                "it leads again",
+                Duration.ofMinutes(1),
+                status -> status.nodes().stream().allMatch(node -> node.leaders() > 0));
+        lab.awaitRest();
         Measurement measured = lab.stop(load);
 
         lab.score.atMost(
@@ -63,7 +68,6 @@ public final class Failover extends AtPeak {
                 name + ": failed or dropped",
                 measured.total().failed() + measured.total().dropped());
         lab.score.report(name + ": from its return until healthy, s", healing);
-        lab.awaitRest();
     }
 
     /** Counted from the start of the second in which the fault struck. */
