@@ -71,7 +71,8 @@ final class SnapshotSender {
     }
 
     void tick() {
-        allowance = Math.min(partBytes, allowance + bytesPerSecond * (context.now() - allowanceAt) / 1000);
+        long earned = bytesPerSecond * (context.now() - allowanceAt) / 1000;
+        allowance = Math.min(Math.max(partBytes, earned), allowance + earned);
         allowanceAt = context.now();
         if (!restingUntil.isEmpty()) {
             restingUntil.values().removeIf(until -> until <= context.now());
