@@ -7,3 +7,26 @@
 - **A group that had moved away could be revived.** A member that missed the move could be elected by two former members
   whose disks had since been replaced, and fill them from its stale copy. A node now refuses a snapshot from a
   configuration that the table shows to be over.
+
+## Found by simulation
+
+None of these gave a wrong answer. The rate is the share of seeds that failed in the run that first showed the bug.
+
+| what went wrong | cause and fix | found by |
+|---|---|---|
+| A bucket never got a leader that could commit, after a power loss in mid-install. | The new leader had applied less than the hollow replica, could commit nothing without it, and so offered a snapshot that it refused. `NEED_SNAPSHOT` carries the commit index. | Raft alone, seed 2012 |
+| The same deadlock by way of a split: the leader's snapshot, from before the split, overlapped the child on the emptied node. | The first fix was too narrow. Any follower that knows a higher commit index now says so. | seed 5209, 1 in 10,000 |
+| A replica took snapshot after snapshot and never caught up. | It forgot its leader when it began the install, so it announced the end a heartbeat late, after the tail was dropped. That also cost every move a heartbeat. | seed 65 |
+| The same, with a slow transfer. | The tail limit dropped the entries that the snapshot needed. A tail no larger than its snapshot is kept while that is sent. | seed 8789, 1 in 10,000 |
+| A client saw a node as down for ever. | A table copy that skipped from up over down to up did not count the member as changed, and left it out of its deltas. | seeds 24 and 908, 1 in 300 |
+| `node trust` could not rescue a bucket whose third node was destroyed. | It skipped replicas that had missed a split, and refused any node in its first boot. It now refuses only while a disk that was found empty is being refilled. | seeds 1179, 262 and 872 |
+| Buckets moved back and forth between two nodes without end. | A new replica that led before it was measured reported 0 bytes. The snapshot's offer carries the size. | seed 7614, 1 in 10,000 |
+| A third forward without faults, four ways. | The leader balancer changed the table before the hand-over. A leaving leader handed over twice. The paper's route has no forward to spare for a hand-over, which now waits for the fence. A drain gave a running move another target. | seeds 16, 4111, 7017, 12798 and 8513; 1 in 750 at first |
+| A transaction starved without faults. | Reads that waited for its lock filled the node's request limit, so its last prewrite was shed, while it kept renewing. Prewrites have headroom over reads. | seed 15052, 1 in 15,000 |
+| A drain never ended. | It was accepted while the control group was growing from two to three. | seeds 652 and 3558 |
+| **A bucket lost its quorum for good.** | A move that was given another target left its first newcomer a voter that the table did not name, and `node remove` then shut that node out. Removal waits for the moves that were under way. | seeds 5364 and 9938, 1 in 6,000, once the operator removed nodes hastily |
+| A removed replica stayed for ever. | As a deposed leader it had logged a configuration that never committed, at a higher index than the table's. | seed 8625, 1 in 12,000 |
+| A new layout of the rows was about to assume that versions are written again only in a replay. | A restarted leader's rows are ahead of its applied index, and its snapshot takes them to a node that never restarted. | an assertion in the simulated rows, 1 in 110 |
+| A hand-over never happened, and repairs queued behind it. | With a small backlog limit, the few records of an idle node made it "strained". The threshold has a floor. | 22 seeds in 30,000, minutes after the change |
+| A move of the control group never ended. | A dead old member held it up, so every newcomer was shunned, and then too few candidates were left to choose anew. | seed 20286, 1 in 30,000 |
+| Moves were given up as stuck in a run without faults. | The rate limit's allowance was capped at one part a tick, whatever rate was set: 100 MiB/s with the default sizes. | seed 22325, rerun as a seed that had once failed |

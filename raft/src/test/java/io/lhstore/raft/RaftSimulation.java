@@ -216,12 +216,12 @@ final class RaftSimulation {
 
     /** Any node takes its next step on the round from stranger to learner to voter to stranger. */
     private void reconfigure(SimulatedReplica replica, Leader leader) {
-        Integer node = random.nextInt(replicas.size()) + 1;
+        int node = random.nextInt(replicas.size()) + 1;
         List<Integer> voters = new ArrayList<>(replica.raft.configuration().getVotersList());
         List<Integer> learners = new ArrayList<>(replica.raft.configuration().getLearnersList());
-        if (learners.remove(node)) {
+        if (learners.remove(Integer.valueOf(node))) {
             voters.add(node);
-        } else if (!voters.remove(node)) {
+        } else if (!voters.remove(Integer.valueOf(node))) {
             learners.add(node);
         }
         if (leader.mayReconfigure() && voters.size() >= 3) {

@@ -23,31 +23,37 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks that are old, empty, damaged, failing, full or hung. The real log and rows have tests of their own. */
 class DiskFaultsTest extends Script {
-    @ParameterizedTest(name = "empty: {0}")
-    @ValueSource(booleans = {false, true})
-    void aBucketWaitsForTheOnlyHolderOfAWrite(boolean empty) {
+    /** With two buckets, the old disk makes the child again when it replays the split. */
+    @ParameterizedTest(name = "empty: {0}, buckets: {1}")
+    @CsvSource({"true, 1", "false, 1", "false, 2"})
+    void aBucketWaitsForTheOnlyHolderOfAWrite(boolean empty, int buckets) {
         controlNodes = 3;
         start(3, 1);
-        put("k/", "old");
-        Host holder = leader(0);
-        Host forgetful = followers(0).getFirst();
+        growTo(buckets);
+        awaitRest();
+        int bucket = buckets - 1;
+        String key = keyIn(bucket, buckets, "k");
+        put(key, "old");
+        Host holder = leader(bucket);
+        Host forgetful = followers(bucket).getFirst();
         Disk oldDisk = empty ? Disk.empty() : forgetful.disk().copy();
-        Runnable reconnect = isolate(followers(0).getLast().port());
-        put("k/", "acknowledged");
+        Runnable reconnect = isolate(followers(bucket).getLast().port());
+        put(key, "acknowledged");
         holder.crash();
         forgetful.crash();
         forgetful.replaceDisk(oldDisk);
         forgetful.start();
         reconnect.run();
 
-        assertThatThrownBy(() -> await(read(client(impatient(10_000)), "k/"))).isInstanceOf(UnavailableException.class);
+        assertThatThrownBy(() -> await(read(client(impatient(10_000)), key))).isInstanceOf(UnavailableException.class);
         holder.start();
-        assertThat(get("k/")).isEqualTo("acknowledged");
+        assertThat(get(key)).isEqualTo("acknowledged");
     }
 
     @ParameterizedTest(name = "crash at part {0}")

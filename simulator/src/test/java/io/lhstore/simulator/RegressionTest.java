@@ -98,4 +98,42 @@ class RegressionTest extends Script {
         assertThat(await(ask(emptied, TRUST.clone())).getCode()).isEqualTo(Code.INVALID);
         snapshots.stopCatching();
     }
+
+    @Test
+    void aNodeThatAnAbandonedMoveMadeAVoterIsNotShutOut() {
+        controlNodes = 3;
+        start(5, 1);
+        put("k/", "kept");
+        Hold<RaftMessage> promotion = hold(
+                RaftMessage.class,
+                message -> message.getGroup() == 0
+                        && message.getEntriesList().stream()
+                                .anyMatch(entry -> entry.getConfiguration().getVotersCount() == 4));
+        drain(followers(0).getFirst());
+        until("the newcomer is promoted", promotion::hasCaught);
+        int newcomer = promotion
+                .caught
+                .getFirst()
+                .message()
+                .getEntries(0)
+                .getConfiguration()
+                .getVoters(3);
+        Hold<RaftMessage> bucket = hold(RaftMessage.class, message -> message.getGroup() == 0);
+        promotion.release();
+        cluster.host(newcomer).crash();
+        until(
+                "the move has another target",
+                () -> cluster.layout.member(newcomer).getState() == Member.State.DOWN
+                        && !Layout.names(cluster.layout.placement(0), newcomer));
+
+        assertThat(send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setRemove(newcomer)))
+                        .getCode())
+                .isEqualTo(Code.OK);
+        seconds(5);
+        assertThat(cluster.layout.member(newcomer).getState()).isNotEqualTo(Member.State.REMOVED);
+
+        bucket.stopCatching();
+        until("it is removed", () -> cluster.layout.member(newcomer).getState() == Member.State.REMOVED);
+        assertThat(get("k/")).isEqualTo("kept");
+    }
 }

@@ -28,7 +28,7 @@ class SeedsTest {
         assertThat(failures).isEmpty();
 
         Stream<String> paths = Stream.of(
-                        // That one needs a snapshot from before a split to arrive after the child has come and gone.
+                        // Too rare for seeds: SplitFaultsTest scripts it.
                         names("node ", Counter.values()).filter(name -> !name.endsWith("splits_over_tombstone")),
                         names("fault ", Fault.values()),
                         names("ambush at ", Step.values()),

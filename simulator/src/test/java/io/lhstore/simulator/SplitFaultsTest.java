@@ -4,6 +4,8 @@ import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.client.engine.Options;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Member.Role;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
@@ -12,6 +14,8 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Wires;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -140,5 +144,50 @@ class SplitFaultsTest extends Script {
 
         assertValueOrRetry(await(answer), "new");
         reconnect.run();
+    }
+
+    @Test
+    void aSplitAppliedAfterItsChildHasLeftDoesNotBringItBack() {
+        controlNodes = 3;
+        start(3, 1);
+        put(IN_CHILD, "old");
+        Host late = followers(0).getLast();
+        List<Runnable> echoes = new ArrayList<>();
+        Wires.Tap recorder = (from, to, frame) -> {
+            if (to.equals(late.port())) {
+                Frame.Builder parent = frame.toBuilder().clearRaft().clearPeer().clearRequests();
+                frame.getRaftList().stream()
+                        .filter(message -> message.getGroup() == 0)
+                        .forEach(parent::addRaft);
+                frame.getPeerList().stream()
+                        .filter(message -> message.hasSnapshotPart()
+                                && message.getSnapshotPart().getGroup() == 0)
+                        .forEach(parent::addPeer);
+                echoes.add(() -> cluster.wires.inject(from, to, parent.build()));
+            }
+            return frame;
+        };
+        cluster.wires.tap(recorder);
+        restartEmpty(late);
+        awaitRest();
+        growTo(2);
+        cluster.wires.untap(recorder);
+        put(IN_CHILD, "new");
+
+        Hold<RaftMessage> parent = hold(RaftMessage.class, message -> message.getGroup() == 0);
+        restartEmpty(late);
+        eventually("it has the child alone", () -> replica(late, 1).isPresent());
+        Host spare = cluster.add(Role.ANY);
+        until("there is room to drain it", () -> cluster.member(spare).isPresent());
+        drain(late);
+        eventually("the child has left", () -> replica(late, 1).isEmpty());
+        echoes.forEach(Runnable::run);
+        world.run(50 * MILLI);
+
+        assertThat(late.inspect().getCountersOrThrow("splits_over_tombstone")).isEqualTo(1);
+        assertThat(replica(late, 1)).isEmpty();
+        assertThat(late.disk().rows().contents(Range.of(1, 1), 0)).isEmpty();
+        parent.stopCatching();
+        assertThat(get(IN_CHILD)).isEqualTo("new");
     }
 }

@@ -81,10 +81,6 @@ public final class World {
         return digest;
     }
 
-    public boolean isTracing() {
-        return trace != null;
-    }
-
     public void trace(String who, Supplier<String> what) {
         if (trace != null) {
             trace.accept(String.format(Locale.ROOT, "%11.6f %-9s %s", now / 1e6, who, what.get()));

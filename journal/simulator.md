@@ -1,0 +1,65 @@
+# The simulator
+
+## The problem
+
+The promises must hold under faults that meet splits, moves and clean-up at the wrong moment. Real processes reach a few
+such moments a minute and can't repeat one. The node and the client's engine are state machines so that one thread can
+run a whole cluster, thousands of times a minute, and repeat any run. The budget was 0.12 s of one core a seed.
+
+## Decisions
+
+**An event queue for the system, and a scheduler without time for Raft alone.** Plausible delays are needed to judge
+progress, locks' expiry and forwards. They also make some orders rare, so Raft gets a second simulation that picks any
+enabled step. That one found a deadlock after about 2,000 seeds, before the node existed.
+
+**Frames and log batches stay objects.** The decoders have their own fuzz and property tests. The price is that a torn
+write is a flag on the last batch, not bytes; the real log's tests cut real files. Encoding everything was not tried.
+
+**Rows that undo.** Each unflushed write keeps what it replaced, and a crash undoes a random suffix. Histories are
+immutable, so an old copy of a disk is a shallow copy. Collection is as eager as the contract allows: the real rows are
+lazy, and would hide a read below the safe point.
+
+**A few hundred transactions a seed, in bursts.** The first mix drew the bucket size on its own, and only 46 of 200 seeds
+split at all. Deriving it from the expected data gave 1,659 of 2,000. A seed in fifty is eight times as long.
+
+**A subset of the faults for each seed, and half of them from ambush.** A vote, a hand-over or the end of a snapshot takes
+a millisecond, which a fault at a random time all but never hits.
+
+**The end of a run asks for more than progress.** It waits for rest: nothing moving, no lock, no stray replica or row.
+That found most of the bugs in [bugs.md](bugs.md), which were livelocks and leaks that a test of "one more transaction
+commits" passes.
+
+## A wrong guess: that the history checker would be enough
+
+The first simulator passed 3,000 seeds, and looked finished. Planted bugs showed how little that meant:
+
+| planted bug | seeds that failed, at first | after the change | the change |
+|---|---|---|---|
+| acknowledgement before fsync | 0 of 1,000 | 4 of 4 | Compare each acknowledgement with what logs have synced. |
+| leader counts its unsynced entries | 0 of 1,000 | 4 of 6 | The same. |
+| vote not logged | 0 of 1,000 | 4 of 4 | The same, for votes. |
+| read with no confirmation round | 0 of 1,000 by a wrong answer | 3 of 321 | A fault that cuts a node off from nodes but not from clients, and stops its clock. |
+| oracle with no confirmation round | 3 of 550 | 3 of 141 | The same fault. |
+| no rollback marker | 2 of 1,000 | 3 of 555 | A fault that holds up a worker in the middle of its prewrites. |
+| a child that is always proven | 0 of 1,000 | 0 of 1,500 | None found: a scripted test catches it. |
+| commit of an earlier term's entry | 0 of 1,000 | 0 of 3,000, and of 5,000 for Raft alone | None found: a scripted test catches it. |
+
+The restart rule is why the first three hid. It treats every restarted disk as one that may have forgotten, so a node
+that really did forget its last millisecond harms nobody, until a second disk does too. The last two rows are the honest
+limit of the seeds: a bug that needs four or five events in a row can pass thousands of them.
+
+## Failures that were the simulator's own
+
+Each was settled by what the store promises, not by a longer limit. The 60 s for each demand never changed.
+
+- A group of five with a dead member and no spare node keeps that member, by design. The operator now removes the dead.
+- An emptied node whose whole join list had been removed could not rejoin. The operator now keeps that list current.
+- A disk was lost before a new cluster was first proven. Until then every disk is an empty one, so that is a second loss.
+- The rows asserted that versions are written once and in order. The node never promised that; see [bugs.md](bugs.md).
+
+## Not covered
+
+- No seed has reached `splits_over_tombstone`. It needs a snapshot from before a split to reach a node after the child
+  has come and gone there. Repeating old frames at random did not produce it; `SplitFaultsTest` scripts it.
+- Two groups that each lose a different disk at once are within the guarantee, but runs lose one disk at a time.
+- The blocking client, `Admin` and `verify` are outside the engine, so only tests on real processes run them.
