@@ -1,10 +1,11 @@
 package io.lhstore.cli;
 
 import io.lhstore.server.LocalCluster;
+import io.lhstore.server.NodeCommand;
 import io.lhstore.server.Sizes;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +76,7 @@ final class ClusterCommand {
         Long memory;
 
         @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for every node.")
-        List<String> settings = new ArrayList<>();
+        Map<String, String> settings = new LinkedHashMap<>();
 
         @Override
         String run(LocalCluster cluster) {
@@ -93,8 +94,10 @@ final class ClusterCommand {
                 options.memory(memory);
             }
             if (!settings.isEmpty()) {
-                options.arguments(_ -> settings.stream()
-                        .flatMap(setting -> Stream.of("--set", setting))
+                // Checked first, or the cluster would remember a setting that none of its nodes can start with.
+                NodeCommand.checkSettings(settings);
+                options.arguments(_ -> settings.entrySet().stream()
+                        .flatMap(setting -> Stream.of("--set", setting.getKey() + "=" + setting.getValue()))
                         .toList());
             }
             cluster.up(options);

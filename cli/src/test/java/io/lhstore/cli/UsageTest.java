@@ -44,6 +44,8 @@ class UsageTest {
             restore .                     | not a backup
             cluster down --dir nowhere    | no cluster in
             cluster up --dir d --nodes 2  | 2 nodes cannot hold 3 replicas
+            cluster up --dir d --set a=1  | unknown setting
+            cluster up --dir d --set tick-millis=1s | tick-millis takes a whole number
             init --bucket-size big        | not a size
             """)
     void aMistakeGetsOneLineAndExitCode2(String arguments, String cause) {

@@ -107,7 +107,7 @@ public final class NodeCommand implements Callable<Integer> {
         NodeConfig config;
         try {
             config = config();
-        } catch (IllegalArgumentException | CommandLine.TypeConversionException e) {
+        } catch (IllegalArgumentException e) {
             return refuse(e);
         }
         if (owner != null) {
@@ -181,15 +181,30 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     private Settings settings(MemoryBudget budget) {
-        Settings result = budget.settings();
-        for (Map.Entry<String, String> given : settings.entrySet()) {
+        Settings result = changed(budget.settings(), settings);
+        return trustDisk ? result.with(Setting.TRUST_DISK, 1) : result;
+    }
+
+    /** @throws IllegalArgumentException if a node would refuse these values of {@code --set} */
+    public static void checkSettings(Map<String, String> changes) {
+        changed(Settings.DEFAULTS, changes);
+    }
+
+    private static Settings changed(Settings defaults, Map<String, String> changes) {
+        Settings result = defaults;
+        for (Map.Entry<String, String> given : changes.entrySet()) {
             Setting setting = named("setting", given.getKey(), Setting.values());
-            result = result.with(setting, new Sizes().convert(given.getValue()));
+            try {
+                result = result.with(setting, new Sizes().convert(given.getValue()));
+            } catch (CommandLine.TypeConversionException e) {
+                throw new IllegalArgumentException(
+                        given.getKey() + " takes a whole number or a size, not '" + given.getValue() + "'", e);
+            }
         }
         if (result.get(Setting.TICK_MILLIS) == 0) {
             throw new IllegalArgumentException("tick-millis must be at least 1");
         }
-        return trustDisk ? result.with(Setting.TRUST_DISK, 1) : result;
+        return result;
     }
 
     @SafeVarargs
