@@ -33,27 +33,13 @@ record Cli(Path folder, String addresses) {
     }
 
     Result piped(String input, String... arguments) {
-        List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
-                "-XX:TieredStopAtLevel=1",
-                "-XX:+UseSerialGC",
-                "-Xmx512m",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName()));
-        command.addAll(List.of(arguments));
         try {
             Path streams = Files.createTempDirectory(folder, "streams");
-            ProcessBuilder builder = new ProcessBuilder(command)
-                    .directory(folder.toFile())
+            ProcessBuilder builder = process(List.of(arguments))
                     .redirectInput(
                             Files.writeString(streams.resolve("in"), input).toFile())
                     .redirectOutput(streams.resolve("out").toFile())
                     .redirectError(streams.resolve("err").toFile());
-            builder.environment().put("LHSTORE_CLUSTER", addresses);
-            builder.environment().remove("LHSTORE_TLS");
             Process process = builder.start();
             if (!process.waitFor(3, TimeUnit.MINUTES)) {
                 process.destroyForcibly();
@@ -65,6 +51,26 @@ record Cli(Path folder, String addresses) {
         } catch (InterruptedException e) {
             throw new AssertionError(e);
         }
+    }
+
+    ProcessBuilder process(List<String> arguments) {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC",
+                "-Xmx512m",
+                // Host names come from this file in the folder alone.
+                "-Djdk.net.hosts.file=hosts",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+        command.addAll(arguments);
+        ProcessBuilder builder = new ProcessBuilder(command).directory(folder.toFile());
+        builder.environment().put("LHSTORE_CLUSTER", addresses);
+        builder.environment().remove("LHSTORE_TLS");
+        return builder;
     }
 
     private static String read(Path file) throws IOException {
