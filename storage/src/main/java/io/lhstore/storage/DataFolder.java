@@ -49,7 +49,7 @@ public final class DataFolder implements AutoCloseable {
     private DataFolder(Lock lock, long memoryBytes) throws IOException {
         this.lock = lock;
         Path current = lock.folder.resolve(CURRENT);
-        wasEmpty = !Files.exists(current);
+        wasEmpty = !Disk.exists(current);
         disk = new Disk(lock.folder);
         Ballast.adjust(lock.folder.resolve(BALLAST), memoryBytes, disk);
         if (wasEmpty) {
@@ -147,7 +147,7 @@ public final class DataFolder implements AutoCloseable {
 
     private static long readSalt(Path current) throws IOException {
         Path file = current.resolve(FORMAT);
-        Matcher format = ANY_FORMAT.matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "");
+        Matcher format = ANY_FORMAT.matcher(Disk.exists(file) ? Files.readString(file, ISO_8859_1) : "");
         if (!format.matches()) {
             throw new DamagedException(file + " is missing or unreadable", null);
         }
@@ -156,7 +156,7 @@ public final class DataFolder implements AutoCloseable {
                     + ", and this lhstore reads only format " + VERSION);
         }
         Matcher salt = SALT.matcher(format.group(2));
-        if (!salt.matches() || !Files.isDirectory(current.resolve(LOG))) {
+        if (!salt.matches() || !Disk.exists(current.resolve(LOG))) {
             throw new DamagedException(current + " has lost its log or the log's salt", null);
         }
         return HexFormat.fromHexDigitsToLong(salt.group(1));

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -51,6 +52,10 @@ class Disk {
 
     void syncData(FileChannel file) throws IOException {
         file.force(false);
+    }
+
+    void syncNames(Path folder) throws IOException {
+        sync(folder);
     }
 
     long freeBytes() {
@@ -127,6 +132,16 @@ class Disk {
     static void sync(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path, READ)) {
             channel.force(true);
+        }
+    }
+
+    /** {@link Files#exists} also says no when it cannot tell, as without permission, and a missing part is damage. */
+    static boolean exists(Path path) throws IOException {
+        try {
+            path.getFileSystem().provider().checkAccess(path);
+            return true;
+        } catch (NoSuchFileException e) {
+            return false;
         }
     }
 

@@ -106,7 +106,7 @@ final class History implements AutoCloseable {
         return null;
     }
 
-    /** A file that the disk lost is found at the start. This would be a bug, and no reason to give up the disk. */
+    /** A lost file is found at the start, unless it was retired: then the safe point soon makes it needless. */
     static IllegalStateException lostValue() {
         return new IllegalStateException("The rows point to a value whose file was freed");
     }

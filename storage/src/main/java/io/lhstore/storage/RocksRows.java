@@ -9,7 +9,6 @@ import io.lhstore.core.io.Rows;
 import io.lhstore.protocol.Range;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +71,7 @@ final class RocksRows implements Rows, AutoCloseable {
     }
 
     static RocksRows open(Path folder, long memoryBytes, Disk disk) throws IOException {
-        if (!Files.isDirectory(folder.resolve(VALUES))) {
+        if (!Disk.exists(folder.resolve(VALUES))) {
             throw new DamagedException(folder.resolve(VALUES) + " is missing", null);
         }
         Database database = new Database(folder.resolve(INDEX), memoryBytes, disk, false);

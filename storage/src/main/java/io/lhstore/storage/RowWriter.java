@@ -24,6 +24,9 @@ final class RowWriter {
 
     private static final int LOOK_AHEAD = 32;
 
+    /** Seconds of writes, even on a small node: commits arrive that far out of order just when it is overloaded. */
+    private static final int COMMIT_BOUNDS = 1 << 18;
+
     private final Database database;
     private final Staging staging;
     private final ValueLog values;
@@ -34,7 +37,7 @@ final class RowWriter {
     private final ByteBuffer value = ByteBuffer.allocate(Stored.MAX_BYTES);
 
     /** By a key's hash, a commit that no stored version of it exceeds. It spares nearly every write a lookup. */
-    private final long[] commitBounds;
+    private final long[] commitBounds = new long[COMMIT_BOUNDS];
 
     /** The keys of the next few changes, where they are versions. */
     private final FlatKey[] ahead = new FlatKey[LOOK_AHEAD];
@@ -69,7 +72,6 @@ final class RowWriter {
         ByteBuffer progress = State.PROGRESS.read(database);
         sequence = progress.hasRemaining() ? progress.getLong() : 0;
         stamp = progress.hasRemaining() ? progress.getLong() : 0;
-        commitBounds = new long[Integer.highestOneBit(database.tuning.stageBytes / 256)];
         Arrays.fill(commitBounds, stamp);
         drainedStamp.set(stamp);
         flushedStamp.set(stamp);
@@ -187,6 +189,11 @@ final class RowWriter {
         if (newest != null && newest.stamp() == itsStamp) {
             stage(new FlatKey(version.key()), version);
         }
+    }
+
+    /** On return the file takes no more values, and a lookup finds the version of each one that it holds. */
+    synchronized void seal(ValueFile file) {
+        values.seal(file);
     }
 
     /** Every value in the file has been moved or written over by now. */

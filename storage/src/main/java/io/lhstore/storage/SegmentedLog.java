@@ -190,6 +190,10 @@ final class SegmentedLog implements Log, AutoCloseable {
         LogFrame.encode(batch, salt, memory.asByteBuffer());
         int used = LogFrame.HEADER_BYTES + batch.getSerializedSize();
         disk.syncData(disk.whenThereIsRoom(span, () -> write(memory, used, span)));
+        // Not part of the write, which is tried again after an error.
+        if (offset == 0) {
+            disk.syncNames(folder);
+        }
         offset += span;
         last++;
     }
@@ -219,7 +223,6 @@ final class SegmentedLog implements Log, AutoCloseable {
             if (!Files.exists(file)) {
                 Files.createFile(file);
                 spare.add(new Segment(file, 0));
-                Disk.sync(folder);
             }
         }
         FileChannel channel = disk.openForBlocks(spare.getFirst().file);

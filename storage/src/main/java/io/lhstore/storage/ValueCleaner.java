@@ -65,7 +65,7 @@ final class ValueCleaner {
 
     /** Returns what is left of the budget. */
     private long clean(ValueFile file, long budget) throws IOException, RocksDBException {
-        values.seal(file);
+        writer.seal(file);
         long end = offset + budget;
         boolean mayMove = disk.freeBytes() > 2 * Math.min(budget, file.length);
         while (offset < file.length) {

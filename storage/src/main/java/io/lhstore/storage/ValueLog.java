@@ -48,7 +48,7 @@ final class ValueLog implements AutoCloseable {
     /** The records that follow the head's length. */
     private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
 
-    private volatile @Nullable ValueFile head;
+    private @Nullable ValueFile head;
     private long headLimit;
     private int lastId;
     private volatile long bytesWritten;
@@ -80,7 +80,7 @@ final class ValueLog implements AutoCloseable {
     }
 
     private void open(int id, int length, long retiredAt) throws IOException {
-        if (Files.exists(path(id)) && Files.size(path(id)) >= length) {
+        if (Disk.exists(path(id)) && Files.size(path(id)) >= length) {
             ValueFile file = new ValueFile(id, FileChannel.open(path(id), READ));
             file.length = length;
             file.retiredAt = retiredAt;
@@ -179,7 +179,7 @@ final class ValueLog implements AutoCloseable {
                     unsynced.remove(file);
                     disk.syncData(file.channel);
                     if (file.id > lastNamedId) {
-                        Disk.sync(folder);
+                        disk.syncNames(folder);
                         lastNamedId = file.id;
                     }
                 }
@@ -194,14 +194,10 @@ final class ValueLog implements AutoCloseable {
     }
 
     /** Makes sure that the file takes no more values. */
-    void seal(ValueFile file) {
+    synchronized void seal(ValueFile file) {
         if (file == head) {
-            synchronized (this) {
-                if (file == head) {
-                    writeBuffer();
-                    head = null;
-                }
-            }
+            writeBuffer();
+            head = null;
         }
     }
 

@@ -17,6 +17,7 @@ import io.lhstore.core.io.RowChange.SaveCheckpoint;
 import io.lhstore.core.io.Rows;
 import io.lhstore.protocol.Range;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -193,6 +194,20 @@ class DataFolderTest {
         fill();
         Disk.deleteTree(files(pattern).getFirst());
         assertThatThrownBy(this::checkContents).isInstanceOf(DamagedException.class);
+    }
+
+    /** A link to itself stands for a missing permission, which would not stop root. */
+    @ParameterizedTest
+    @ValueSource(strings = {".*\\.sst", ".*\\.values", "FORMAT", "log", "rows", "values"})
+    void aPartThatCannotBeReachedIsNoDamage(String pattern) throws IOException {
+        fill();
+        Path part = files(pattern).getFirst();
+        Path aside = Files.move(part, scratch.resolve("aside"));
+        Files.createSymbolicLink(part, part);
+        assertThatThrownBy(this::checkContents).isInstanceOf(UncheckedIOException.class);
+        Files.delete(part);
+        Files.move(aside, part);
+        checkContents();
     }
 
     @ParameterizedTest

@@ -9,9 +9,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** The real disk, with a sync that can be made to fail once, and ways to spoil files. */
+/** The real disk, with syncs that can be made to fail once, and ways to spoil files. */
 final class FaultyDisk extends Disk {
     final AtomicBoolean failNextSync = new AtomicBoolean();
+    final AtomicBoolean failNextSyncOfNames = new AtomicBoolean();
 
     FaultyDisk(Path folder) throws IOException {
         super(folder);
@@ -23,6 +24,14 @@ final class FaultyDisk extends Disk {
             throw new IOException("Input/output error");
         }
         super.syncData(file);
+    }
+
+    @Override
+    void syncNames(Path folder) throws IOException {
+        if (failNextSyncOfNames.getAndSet(false)) {
+            throw new IOException("Input/output error");
+        }
+        super.syncNames(folder);
     }
 
     static void flipBit(Path file, long offset, int bit) throws IOException {

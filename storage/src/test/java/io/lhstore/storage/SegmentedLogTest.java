@@ -106,6 +106,13 @@ class SegmentedLogTest extends LogContract {
     }
 
     @Test
+    void anAppendFailsIfItsFilesNameCannotBeSynced() {
+        Log log = started(List.of());
+        disk.failNextSyncOfNames.set(true);
+        assertThatThrownBy(() -> log.append(batch(1, 100))).hasMessageContaining("Input/output error");
+    }
+
+    @Test
     void refusesABatchOutOfTurn() {
         Log log = started(batches(1, 2, 100));
         assertThatThrownBy(() -> log.append(batch(4, 100))).isInstanceOf(IllegalArgumentException.class);
