@@ -95,6 +95,9 @@ public final class ChaosCommand implements Callable<Integer> {
         if (seconds < 1 || rate < 1 || (replicas != 3 && replicas != 5)) {
             throw new IllegalArgumentException("--seconds and --rate must be at least 1, and --replicas 3 or 5");
         }
+        if (nodes < replicas) {
+            throw new IllegalArgumentException("--nodes must be at least " + replicas);
+        }
         CommandSpec command = Objects.requireNonNull(spec);
         if (!loadOnly && command.commandLine().getParseResult().hasMatchedOption("--cluster")) {
             throw new IllegalArgumentException("chaos harms only a cluster of its own: add --load-only to --cluster");
