@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -104,7 +105,7 @@ public final class ChaosCommand implements Callable<Integer> {
         }
         Journal journal = new Journal(command.commandLine().getOut());
         if (loadOnly) {
-            run(new Operator(given::builder), journal, () -> Journal.sleep(Duration.ofMillis(100)));
+            run(given::builder, journal, admin -> () -> Journal.sleep(Duration.ofMillis(100)));
         } else {
             runLocally(journal);
         }
@@ -136,8 +137,7 @@ public final class ChaosCommand implements Callable<Integer> {
                                     node,
                                     port == 0 ? 0 : port + PROXY_PORT_OFFSET + node - 1,
                                     () -> cluster.listenAddress(node)))));
-            Operator operator = new Operator(cluster::builder);
-            run(operator, journal, new Nemesis(cluster, network, operator, journal, faults, seed)::round);
+            run(cluster::builder, journal, admin -> new Nemesis(cluster, network, admin, journal, faults, seed)::round);
         }
         if (journal.failed()) {
             journal.say("the nodes' logs and disks are in " + folder);
@@ -146,9 +146,16 @@ public final class ChaosCommand implements Callable<Integer> {
         }
     }
 
-    /** @param round does some harm and then undoes it */
-    private void run(Operator operator, Journal journal, Runnable round) {
-        try (Load load = new Load(operator.cluster(), history, journal)) {
+    private interface Harm {
+        /** Each run does some harm and then undoes it. */
+        Runnable rounds(Admin admin);
+    }
+
+    private void run(Supplier<Store.Builder> cluster, Journal journal, Harm harm) {
+        try (Store store = cluster.get().timeout(Patience.LIMIT).connect();
+                Load load = new Load(cluster, history, journal)) {
+            Admin admin = store.admin();
+            Runnable round = harm.rounds(admin);
             load.start(rate);
             try {
                 long end = System.nanoTime() + Duration.ofSeconds(seconds).toNanos();
@@ -156,11 +163,9 @@ public final class ChaosCommand implements Callable<Integer> {
                     round.run();
                 }
                 if (!journal.failed()) {
-                    operator.awaitHealth();
-                    try (Store store = operator.connect()) {
-                        load.finish(store);
-                        inspect(store.admin(), journal);
-                    }
+                    Patience.awaitHealth(admin);
+                    load.finish(store);
+                    inspect(admin, journal);
                 }
             } catch (RuntimeException e) {
                 journal.fail(e);

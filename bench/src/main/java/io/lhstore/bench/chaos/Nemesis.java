@@ -1,5 +1,6 @@
 package io.lhstore.bench.chaos;
 
+import io.lhstore.client.admin.Admin;
 import io.lhstore.client.admin.Status;
 import io.lhstore.server.LocalCluster;
 import java.io.IOException;
@@ -50,7 +51,7 @@ final class Nemesis {
 
     private final LocalCluster cluster;
     private final Switchboard network;
-    private final Operator operator;
+    private final Admin admin;
     private final Journal journal;
     private final Random random;
     private final int firstSize;
@@ -60,16 +61,10 @@ final class Nemesis {
     private final Set<Integer> killed = new TreeSet<>();
     private final Set<Integer> paused = new TreeSet<>();
 
-    Nemesis(
-            LocalCluster cluster,
-            Switchboard network,
-            Operator operator,
-            Journal journal,
-            List<Fault> faults,
-            long seed) {
+    Nemesis(LocalCluster cluster, Switchboard network, Admin admin, Journal journal, List<Fault> faults, long seed) {
         this.cluster = cluster;
         this.network = network;
-        this.operator = operator;
+        this.admin = admin;
         this.journal = journal;
         this.faults = faults;
         random = new Random(seed);
@@ -104,7 +99,7 @@ final class Nemesis {
     private void inflict(Fault fault, int node) {
         requireNoCrash();
         switch (fault) {
-            case WIPE, OLD_DISK, REPLACE_NODE, DRAIN_NODE -> operator.awaitHealth();
+            case WIPE, OLD_DISK, REPLACE_NODE, DRAIN_NODE -> Patience.awaitHealth(admin);
             default -> {}
         }
         journal.count(fault.name());
@@ -143,7 +138,7 @@ final class Nemesis {
             case DRAIN_NODE -> {
                 add();
                 if (members.size() > firstSize) {
-                    operator.command(admin -> admin.drain(node));
+                    admin.drain(node);
                 }
             }
         }
@@ -160,7 +155,7 @@ final class Nemesis {
             kill(node);
             copy(cluster.data(node), oldCopy(node));
             restart(node);
-            operator.awaitHealth();
+            Patience.awaitHealth(admin);
             rest(2000);
         }
         loseDisk(node, () -> copy(oldCopy(node), cluster.data(node)));
@@ -188,28 +183,26 @@ final class Nemesis {
     private void replace(int node) {
         add();
         if (members.size() > firstSize) {
-            operator.awaitHealth();
+            Patience.awaitHealth(admin);
             forget(node);
             remove(node);
-            operator.awaitHealth();
+            Patience.awaitHealth(admin);
         }
     }
 
     private void retire(int node) {
         awaitMember(node, "empty", member -> member.up() && member.replicas() == 0);
-        operator.awaitHealth();
+        Patience.awaitHealth(admin);
         remove(node);
         forget(node);
-        operator.awaitHealth();
+        Patience.awaitHealth(admin);
     }
 
     private void remove(int node) {
-        operator.command(admin -> {
-            if (!admin.remove(node)) {
-                throw new IllegalStateException(
-                        "stuck removing node " + node + ": " + admin.status().problems());
-            }
-        });
+        if (!admin.remove(node)) {
+            throw new IllegalStateException(
+                    "stuck removing node " + node + ": " + admin.status().problems());
+        }
     }
 
     private void add() {
@@ -223,7 +216,7 @@ final class Nemesis {
 
     private void awaitMember(int node, String state, Predicate<Status.Node> reached) {
         Patience.await("node " + node + " being " + state, () -> {
-            List<Status.Node> found = operator.status().nodes().stream()
+            List<Status.Node> found = admin.status().nodes().stream()
                     .filter(member -> member.id() == node)
                     .toList();
             return found.stream().anyMatch(reached) ? null : found.toString();

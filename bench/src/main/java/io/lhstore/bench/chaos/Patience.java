@@ -1,6 +1,7 @@
 package io.lhstore.bench.chaos;
 
 import io.lhstore.client.UnavailableException;
+import io.lhstore.client.admin.Admin;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,14 @@ final class Patience {
             }
             Journal.sleep(POLL);
         }
+    }
+
+    /** Then every replica is proven, so one more disk may be lost. */
+    static void awaitHealth(Admin admin) {
+        await("health", () -> {
+            var status = admin.status();
+            return status.healthy() ? null : status.problems().toString();
+        });
     }
 
     private static @Nullable String ask(Supplier<@Nullable String> obstacle) {
