@@ -57,7 +57,9 @@ public final class RateSearch {
         List<Trial> trials = new ArrayList<>();
         Optional<Trial> best = Optional.empty();
         int misses = 0;
-        double rate = peak.perSecond() / STEP_DOWN;
+        // A store with a long pipeline is not yet busy at the first concurrency.
+        Measurement crowded = run(Plan.closed(2 * PEAK_CONCURRENCY, 1, PEAK_SECONDS, seeds.nextLong()));
+        double rate = Math.max(peak.perSecond() / STEP_DOWN, crowded.perSecond());
         while (rate > best.map(Trial::offered).orElse(LOWEST_RATE)) {
             Trial trial = trial(rate, seconds);
             trials.add(trial);
