@@ -48,7 +48,7 @@ public record MemoryBudget(long bytes) {
     }
 
     int readThreads() {
-        return isSmall() ? 2 : 8;
+        return isSmall() ? 4 : 8;
     }
 
     /** The defaults, lowered to what the heap can hold. */

@@ -7,16 +7,21 @@ import org.rocksdb.RateLimiter;
  * has been given, so a burst of them shows in the latency of commits.
  */
 final class Pacer implements AutoCloseable {
-    private static final long MIN_BYTES_PER_SECOND = 32 << 20;
     private static final long REFILL_MICROS = 10_000;
 
     /** Tables are smaller than the batches that they come from, so this leaves room to write each about three times. */
     private static final int TIMES_THE_INTAKE = 2;
 
-    final RateLimiter limiter = new RateLimiter(MIN_BYTES_PER_SECOND, REFILL_MICROS);
+    final RateLimiter limiter;
 
+    private final long minBytesPerSecond;
     private long lastNanos = System.nanoTime();
     private double intake;
+
+    Pacer(long minBytesPerSecond) {
+        this.minBytesPerSecond = minBytesPerSecond;
+        limiter = new RateLimiter(minBytesPerSecond, REFILL_MICROS);
+    }
 
     /** Follows a rise in what RocksDB takes in at once, and a fall slowly. It gives way as compactions fall behind. */
     void tookIn(long bytes, long filesBehind) {
@@ -24,7 +29,7 @@ final class Pacer implements AutoCloseable {
         double rate = bytes * 1e9 / Math.max(now - lastNanos, REFILL_MICROS * 1000);
         lastNanos = now;
         intake = Math.max(rate, (intake + rate) / 2);
-        double allowed = Math.max(MIN_BYTES_PER_SECOND, TIMES_THE_INTAKE * intake);
+        double allowed = Math.max(minBytesPerSecond, TIMES_THE_INTAKE * intake);
         limiter.setBytesPerSecond((long) (allowed * (1 + Math.max(0, filesBehind) / 2.0)));
     }
 

@@ -30,7 +30,7 @@ final class Tuning implements AutoCloseable {
     final ColumnFamilyOptions versions;
     final ColumnFamilyOptions small;
     final Cache cache;
-    final Pacer pacer = new Pacer();
+    final Pacer pacer;
     final int stageBytes;
     final long newestCacheBytes;
     final long keyFilterBytes;
@@ -38,6 +38,8 @@ final class Tuning implements AutoCloseable {
 
     Tuning(long memoryBytes) {
         stageBytes = (int) Math.min(memoryBytes / 12, MAX_STAGE_BYTES);
+        // The upper pace takes a whole core, and churns the page cache. A small node can spare neither.
+        pacer = new Pacer(Math.clamp(memoryBytes / 4, 10 << 20, 32 << 20));
         long rest = memoryBytes - (long) STAGES_OF_MEMORY * stageBytes;
         newestCacheBytes = Math.min(rest * 2 / 5, MAX_NEWEST_CACHE_BYTES);
         keyFilterBytes = Math.min(rest / 32, MAX_KEY_FILTER_BYTES);
