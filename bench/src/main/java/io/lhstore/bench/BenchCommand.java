@@ -21,7 +21,6 @@ import picocli.CommandLine.Command;
             WorkloadCommand.BankCommand.class,
             WorkloadCommand.CounterCommand.class,
             WorkloadCommand.OracleCommand.class,
-            SizesCommand.class,
             MergeCommand.class,
             StaleClients.class,
             SplitUnderLocks.class,

@@ -5,6 +5,7 @@ import io.lhstore.bench.workload.Values;
 import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;
+import io.lhstore.protocol.Limits;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,11 +22,12 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
 /** {@code bench sizes}. */
-@Command(name = "sizes", description = "Times the largest inputs, and the same at a tenth of the size.")
+@Command(name = "sizes", description = "Times each client call on large inputs, and at a tenth of the size.")
 public final class LargeInputs extends Experiment {
-    private static final int LARGEST_VALUE = 8 << 20;
+    private static final int LARGEST_VALUE = Limits.VALUE_BYTES;
+    private static final int SINGLE_CALLS = 1000;
     private static final int VALUES = 10;
-    private static final int MOST_KEYS = 100_000;
+    private static final int MOST_KEYS = Limits.TRANSACTION_KEYS;
     private static final int COLUMNS = 1_000_000;
     private static final int LOG_ROWS = 100_000;
     private static final int LOG_ROW_BYTES = 4096;
@@ -64,6 +66,10 @@ public final class LargeInputs extends Experiment {
 
     private static void timeCalls(Lab lab, int divisor, Map<String, Double> times) {
         var watch = new Stopwatch(lab, times);
+        List<Key> singles = keys(SINGLE_CALLS / divisor, i -> Key.of("single/" + i));
+        watch.time("1,000 small puts, one by one", () -> singles.forEach(key -> write(lab, List.of(key), SMALL_BYTES)));
+        watch.time("1,000 small gets, one by one", () -> singles.forEach(key -> read(lab, List.of(key))));
+
         List<Key> values = keys(VALUES, i -> Key.of("value/" + i));
         watch.time("ten puts of 8 MiB", () -> values.forEach(key -> write(lab, List.of(key), LARGEST_VALUE / divisor)));
         watch.time("ten gets of 8 MiB", () -> values.forEach(key -> read(lab, List.of(key))));
@@ -75,9 +81,9 @@ public final class LargeInputs extends Experiment {
         List<Key> columns = keys(COLUMNS / divisor, i -> Key.of("wide", "column/" + i));
         watch.time("write 1,000,000 columns", () -> inBatches(columns, batch -> write(lab, batch, SMALL_BYTES)));
         watch.time("list them", () -> stream(lab, columns.size(), snapshot -> snapshot.list("wide", "")));
-        watch.time(
-                "scan all of the above",
-                () -> stream(lab, LOG_ROWS / divisor + values.size() + many.size() + columns.size(), Snapshot::scan));
+        int all = LOG_ROWS / divisor + singles.size() + values.size() + many.size() + columns.size();
+        watch.time("scan all of the above", () -> stream(lab, all, Snapshot::scan));
+        watch.time("verify it", lab::verify);
     }
 
     private static void timeRestart(Lab lab, int divisor, Map<String, Double> times) {
