@@ -1,13 +1,11 @@
 package io.lhstore.cli;
 
 import io.lhstore.server.LocalCluster;
-import io.lhstore.server.NodeCommand;
 import io.lhstore.server.Sizes;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -86,19 +84,13 @@ final class ClusterCommand {
                     .replicas(file.replicas)
                     .buckets(file.buckets)
                     .bucketBytes(file.bucketBytes)
-                    .retention(file.retention);
+                    .retention(file.retention)
+                    .set(settings);
             if (tls) {
                 options.tls();
             }
             if (memory != null) {
                 options.memory(memory);
-            }
-            if (!settings.isEmpty()) {
-                // Checked first, or the cluster would remember a setting that none of its nodes can start with.
-                NodeCommand.checkSettings(settings);
-                options.arguments(_ -> settings.entrySet().stream()
-                        .flatMap(setting -> Stream.of("--set", setting.getKey() + "=" + setting.getValue()))
-                        .toList());
             }
             cluster.up(options);
             return "the cluster is serving. To use it:\n  export LHSTORE_CLUSTER=" + cluster.addresses()

@@ -11,7 +11,7 @@ import io.lhstore.server.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -27,9 +27,7 @@ class ClientCommandsTest {
     @BeforeAll
     static void start() {
         cluster = LocalCluster.at(folder.resolve("cluster"))
-                .up(LocalCluster.Options.forTests()
-                        .nodes(3)
-                        .arguments(_ -> List.of("--set", "lock-expiry-millis=600000")));
+                .up(LocalCluster.Options.forTests().nodes(3).set(Map.of("lock-expiry-millis", "600000")));
         cli = new Cli(folder, cluster.addresses());
     }
 

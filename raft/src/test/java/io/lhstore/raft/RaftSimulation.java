@@ -219,9 +219,9 @@ final class RaftSimulation {
         int node = random.nextInt(replicas.size()) + 1;
         List<Integer> voters = new ArrayList<>(replica.raft.configuration().getVotersList());
         List<Integer> learners = new ArrayList<>(replica.raft.configuration().getLearnersList());
-        if (learners.remove(Integer.valueOf(node))) {
+        if (learners.removeIf(id -> id == node)) {
             voters.add(node);
-        } else if (!voters.remove(Integer.valueOf(node))) {
+        } else if (!voters.removeIf(id -> id == node)) {
             learners.add(node);
         }
         if (leader.mayReconfigure() && voters.size() >= 3) {

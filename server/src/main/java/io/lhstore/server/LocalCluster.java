@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Admin;
 import io.lhstore.client.net.Address;
+import io.lhstore.core.settings.Settings;
 import io.lhstore.server.NodeProcess.Launch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,10 +15,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +37,13 @@ public final class LocalCluster implements AutoCloseable {
     private static final int SEEDS = 5;
     private static final Duration SERVE_PATIENCE = Duration.ofMinutes(2);
 
+    private static final int FIRST_FREE_PORT = 20_000;
+    private static final int FREE_PORTS = 11_000;
+    private static final int SPARE_PORTS = 20;
+    /** A port also looks free while its node starts or is down, so the clusters of one process take turns. */
+    private static final AtomicInteger PORTS_TAKEN =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(FREE_PORTS));
+
     /** The shape of a new cluster. A restart keeps its shape, and takes only the options for processes that are set. */
     public static final class Options {
         private int nodes = 5;
@@ -44,7 +55,7 @@ public final class LocalCluster implements AutoCloseable {
         private boolean tls;
         private boolean temporary;
         private @Nullable Long memory;
-        private @Nullable IntFunction<List<String>> arguments;
+        private final Map<String, String> settings = new LinkedHashMap<>();
         private @Nullable IntFunction<List<String>> jvmOptions;
         private @Nullable IntFunction<String> cpus;
         private @Nullable IntFunction<String> advertise;
@@ -108,9 +119,11 @@ public final class LocalCluster implements AutoCloseable {
             return this;
         }
 
-        /** More arguments of {@code lhstore node}, such as {@code --set} and {@code election-millis=300}. */
-        public Options arguments(IntFunction<List<String>> byNode) {
-            this.arguments = byNode;
+        /** Settings for every node, such as {@code election-millis}. At a restart they replace all earlier ones. */
+        public Options set(Map<String, String> more) {
+            // Checked now, or the cluster would remember a setting that none of its nodes can start with.
+            NodeCommand.changed(Settings.DEFAULTS, more);
+            settings.putAll(more);
             return this;
         }
 
@@ -136,7 +149,11 @@ public final class LocalCluster implements AutoCloseable {
                     launch.listen(),
                     advertise == null ? launch.advertise() : advertise.apply(node),
                     Objects.requireNonNullElse(memory, launch.memory()),
-                    arguments == null ? launch.arguments() : arguments.apply(node),
+                    settings.isEmpty()
+                            ? launch.arguments()
+                            : settings.entrySet().stream()
+                                    .map(setting -> "--set=" + setting)
+                                    .toList(),
                     jvmOptions == null ? launch.jvmOptions() : jvmOptions.apply(node),
                     cpus == null ? launch.cpus() : cpus.apply(node));
         }
@@ -367,8 +384,8 @@ public final class LocalCluster implements AutoCloseable {
     /** With room to add nodes, and below the ports of outgoing connections, which could take a stopped node's. */
     private static int freePorts(int nodes) {
         while (true) {
-            int first = ThreadLocalRandom.current().nextInt(20_000, 31_000);
-            if (IntStream.range(first, first + nodes + 20).allMatch(LocalCluster::isFree)) {
+            int first = FIRST_FREE_PORT + PORTS_TAKEN.getAndAdd(nodes + SPARE_PORTS) % FREE_PORTS;
+            if (IntStream.range(first, first + nodes + SPARE_PORTS).allMatch(LocalCluster::isFree)) {
                 return first;
             }
         }

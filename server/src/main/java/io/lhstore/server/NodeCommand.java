@@ -185,12 +185,7 @@ public final class NodeCommand implements Callable<Integer> {
         return trustDisk ? result.with(Setting.TRUST_DISK, 1) : result;
     }
 
-    /** @throws IllegalArgumentException if a node would refuse these values of {@code --set} */
-    public static void checkSettings(Map<String, String> changes) {
-        changed(Settings.DEFAULTS, changes);
-    }
-
-    private static Settings changed(Settings defaults, Map<String, String> changes) {
+    static Settings changed(Settings defaults, Map<String, String> changes) {
         Settings result = defaults;
         for (Map.Entry<String, String> given : changes.entrySet()) {
             Setting setting = named("setting", given.getKey(), Setting.values());

@@ -69,9 +69,7 @@ final class NodeProcess {
         command.addAll(List.of(NodeCommand.class.getName(), "--data", data().toString()));
         command.addAll(List.of("--listen", launch.listen(), "--advertise", launch.advertise()));
         command.addAll(List.of("--memory", Long.toString(launch.memory())));
-        if (!launch.arguments().contains("--machine")) {
-            command.addAll(List.of("--machine", folder.getFileName().toString()));
-        }
+        command.addAll(List.of("--machine", folder.getFileName().toString()));
         command.addAll(moreArguments);
         command.addAll(launch.arguments());
         ProcessBuilder builder = new ProcessBuilder(command)

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -63,10 +64,7 @@ class CrashTest {
 
     @Test
     void commitsSurviveTheKillOfAllNodesAtOnceUnderTls() {
-        up(LocalCluster.Options.forTests()
-                .nodes(3)
-                .tls()
-                .arguments(node -> List.of("--set", "checkpoint-bytes=256KiB")));
+        up(LocalCluster.Options.forTests().nodes(3).tls().set(Map.of("checkpoint-bytes", "256KiB")));
         Writers writers = new Writers(store);
         for (int round = 0; round < 3; round++) {
             writers.awaitCommits(300);
@@ -79,7 +77,7 @@ class CrashTest {
 
     @Test
     void aDamagedDiskIsSetAsideAndFilledAgain() throws Exception {
-        up(LocalCluster.Options.forTests().nodes(3).arguments(node -> List.of("--trust-disk")));
+        up(LocalCluster.Options.forTests().nodes(3).set(Map.of("trust-disk", "1")));
         Writers writers = new Writers(store);
         writers.awaitCommits(300);
         cluster.kill(2);

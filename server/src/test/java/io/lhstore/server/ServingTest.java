@@ -56,9 +56,7 @@ class ServingTest {
     @BeforeAll
     static void up() {
         cluster = LocalCluster.at(folder)
-                .up(LocalCluster.Options.forTests()
-                        .buckets(27)
-                        .arguments(node -> List.of("--set", "paper-forwarding=1")));
+                .up(LocalCluster.Options.forTests().buckets(27).set(Map.of("paper-forwarding", "1")));
         store = cluster.builder().connect();
     }
 
@@ -98,8 +96,8 @@ class ServingTest {
             Transaction tx = worker.begin();
             keys.forEach(key -> tx.put(key, NEW));
             handle = Crashes.dieAt(tx, stage);
+            assertThat(store.admin().locks(100)).anyMatch(lock -> keys.contains(lock.key()));
         }
-        assertThat(store.admin().locks(100)).anyMatch(lock -> keys.contains(lock.key()));
 
         boolean committed = stage == Crashes.Stage.PRIMARY_COMMITTED;
         assertThat(read(keys).values()).hasSize(20).containsOnly(committed ? NEW : OLD);

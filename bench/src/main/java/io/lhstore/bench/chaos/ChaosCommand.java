@@ -1,6 +1,7 @@
 package io.lhstore.bench.chaos;
 
 import io.lhstore.bench.ClusterOptions;
+import io.lhstore.bench.Folders;
 import io.lhstore.bench.chaos.Nemesis.Fault;
 import io.lhstore.bench.history.History;
 import io.lhstore.client.Store;
@@ -16,7 +17,6 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,13 +38,13 @@ public final class ChaosCommand implements Callable<Integer> {
     private static final long BUCKET_BYTES = 16 << 10;
 
     private static final Duration RETENTION = Duration.ofSeconds(5);
-    private static final List<String> SETTINGS = List.of(
-            "repair-millis=5000",
-            "checkpoint-bytes=4MiB",
-            "tail-bytes=512KiB",
-            "batch-bytes=8KiB",
-            "recent-write-slots=256",
-            "fence-millis=500");
+    private static final Map<String, String> SETTINGS = Map.of(
+            "repair-millis", "5000",
+            "checkpoint-bytes", "4MiB",
+            "tail-bytes", "512KiB",
+            "batch-bytes", "8KiB",
+            "recent-write-slots", "256",
+            "fence-millis", "500");
 
     @Option(names = "--seconds", paramLabel = "S", description = "How long faults go on. Default: 60.")
     private int seconds = 60;
@@ -69,7 +69,7 @@ public final class ChaosCommand implements Callable<Integer> {
     private int replicas = 3;
 
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Change a setting of every node.")
-    private List<String> settings = List.of();
+    private Map<String, String> settings = Map.of();
 
     @Option(names = "--port", paramLabel = "PORT", description = "The first of 200 ports to use. Default: free ones.")
     private int port;
@@ -128,9 +128,8 @@ public final class ChaosCommand implements Callable<Integer> {
                     .buckets(1)
                     .bucketBytes(BUCKET_BYTES)
                     .retention(RETENTION)
-                    .arguments(node -> Stream.concat(SETTINGS.stream(), settings.stream())
-                            .flatMap(setting -> Stream.of("--set", setting))
-                            .toList())
+                    .set(SETTINGS)
+                    .set(settings)
                     .advertise(node -> proxies.computeIfAbsent(
                             node,
                             _ -> network.route(
@@ -142,7 +141,7 @@ public final class ChaosCommand implements Callable<Integer> {
         if (journal.failed()) {
             journal.say("the nodes' logs and disks are in " + folder);
         } else {
-            Nemesis.delete(folder);
+            Folders.delete(folder);
         }
     }
 

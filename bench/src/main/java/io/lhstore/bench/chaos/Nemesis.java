@@ -1,16 +1,14 @@
 package io.lhstore.bench.chaos;
 
+import io.lhstore.bench.Folders;
 import io.lhstore.client.admin.Admin;
 import io.lhstore.client.admin.Status;
 import io.lhstore.server.LocalCluster;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -108,7 +106,7 @@ final class Nemesis {
             case KILL -> {
                 kill(node);
                 if (random.nextBoolean()) {
-                    copy(cluster.data(node), oldCopy(node));
+                    Folders.copy(cluster.data(node), oldCopy(node));
                 }
             }
             case KILL_ALL -> {
@@ -132,7 +130,7 @@ final class Nemesis {
             case DEAFEN -> network.cut((from, to) -> to == node);
             case MUTE -> network.cut((from, to) -> from == node);
             case FLAKY -> network.cut((from, to) -> ThreadLocalRandom.current().nextInt(FRAMES_PER_LOSS) == 0);
-            case WIPE -> loseDisk(node, () -> delete(cluster.data(node)));
+            case WIPE -> loseDisk(node, () -> Folders.delete(cluster.data(node)));
             case OLD_DISK -> restoreOldDisk(node);
             case REPLACE_NODE -> replace(node);
             case DRAIN_NODE -> {
@@ -153,13 +151,13 @@ final class Nemesis {
     private void restoreOldDisk(int node) {
         if (!Files.exists(oldCopy(node))) {
             kill(node);
-            copy(cluster.data(node), oldCopy(node));
+            Folders.copy(cluster.data(node), oldCopy(node));
             restart(node);
             Patience.awaitHealth(admin);
             rest(2000);
         }
-        loseDisk(node, () -> copy(oldCopy(node), cluster.data(node)));
-        delete(oldCopy(node));
+        loseDisk(node, () -> Folders.copy(oldCopy(node), cluster.data(node)));
+        Folders.delete(oldCopy(node));
     }
 
     /** The case that plain Raft gets wrong: the node forgets commits, and then meets only one that missed them. */
@@ -226,8 +224,8 @@ final class Nemesis {
     private void forget(int node) {
         cluster.kill(node);
         members.remove(Integer.valueOf(node));
-        delete(cluster.data(node));
-        delete(oldCopy(node));
+        Folders.delete(cluster.data(node));
+        Folders.delete(oldCopy(node));
         journal.say("  node " + node + " is gone");
     }
 
@@ -273,28 +271,5 @@ final class Nemesis {
 
     private Path oldCopy(int node) {
         return cluster.data(node).resolveSibling("old-copy");
-    }
-
-    private static void copy(Path from, Path to) {
-        delete(to);
-        try (Stream<Path> files = Files.walk(from)) {
-            for (Path file : files.toList()) {
-                Files.copy(file, to.resolve(from.relativize(file)));
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    static void delete(Path folder) {
-        if (Files.exists(folder)) {
-            try (Stream<Path> files = Files.walk(folder)) {
-                for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-                    Files.delete(file);
-                }
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }
     }
 }

@@ -26,6 +26,7 @@ import java.util.function.Supplier;
  * any pair can be cut. As with TCP, a connection never has a hole: after a lost frame it stays silent in that direction,
  * and healing closes it.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends the connection, which both sides see.
 final class Switchboard implements AutoCloseable {
     /** The sender of a frame from a client, or from a node that doesn't know its id yet. */
     static final int CLIENT = 0;

@@ -1,11 +1,11 @@
 package io.lhstore.bench.experiment;
 
+import io.lhstore.bench.Folders;
 import io.lhstore.server.LocalCluster;
 import io.lhstore.server.Sizes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -51,10 +51,8 @@ abstract class Experiment implements Callable<Integer> {
 
     @Override
     public final Integer call() throws IOException {
-        List<String> arguments =
-                settings.entrySet().stream().map(setting -> "--set=" + setting).toList();
         LocalCluster.Options options =
-                shape().port(port).temporary().cpus(_ -> cores).arguments(_ -> arguments);
+                shape().port(port).temporary().cpus(_ -> cores).set(settings);
         if (memory != null) {
             options.memory(memory);
         }

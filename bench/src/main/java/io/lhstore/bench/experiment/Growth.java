@@ -1,5 +1,6 @@
 package io.lhstore.bench.experiment;
 
+import io.lhstore.bench.Folders;
 import io.lhstore.bench.load.Measurement;
 import io.lhstore.bench.load.Run;
 import io.lhstore.bench.workload.Crawl;

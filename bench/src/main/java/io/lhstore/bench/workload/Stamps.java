@@ -23,6 +23,7 @@ public final class Stamps implements Workload {
     private final List<Received> received;
 
     /** Timestamps as runs of consecutive ones, each from one of {@code firsts} to one of {@code lasts}. */
+    @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
     public record Runs(long[] firsts, long[] lasts) {
         /** Runs are disjoint exactly if, with both ends sorted apart, each ends before the next begins. */
         public static void checkDistinct(List<Runs> all, Checks checks) {

@@ -1,13 +1,11 @@
 package io.lhstore.cli.demo;
 
+import io.lhstore.bench.Folders;
 import io.lhstore.server.LocalCluster;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -39,7 +37,7 @@ public final class DemoCommand implements Callable<Integer> {
             if (keepFolder) {
                 System.err.println("lhstore: the demo failed; the nodes' logs and data are in " + folder);
             } else {
-                delete(folder);
+                Folders.delete(folder);
             }
         }));
         boolean passed = false;
@@ -48,16 +46,6 @@ public final class DemoCommand implements Callable<Integer> {
             return passed ? 0 : 1;
         } finally {
             keepFolder = !passed;
-        }
-    }
-
-    private static void delete(Path folder) {
-        try (Stream<Path> files = Files.walk(folder)) {
-            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-                Files.delete(file);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 }

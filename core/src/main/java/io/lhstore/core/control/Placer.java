@@ -116,7 +116,8 @@ final class Placer {
         Host leader = plan.hosts(placement).getFirst();
         if (!leader.live || !hosts.contains(leader)) {
             leader = Collections.min(
-                    hosts, Comparator.comparing((Host host) -> !host.live).thenComparing(host -> host.leaderShare));
+                    hosts,
+                    Comparator.comparing((Host host) -> !host.live).thenComparingDouble(host -> host.leaderShare));
         }
         List<Host> target = Host.without(hosts, leader);
         target.addFirst(leader);

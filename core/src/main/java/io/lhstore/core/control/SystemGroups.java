@@ -78,7 +78,7 @@ final class SystemGroups {
         boolean moving = placement.getTargetCount() > 0;
         if (!moving) {
             movingSince.remove(group);
-        } else if (plan.now() - movingSince.computeIfAbsent(group, unused -> plan.now()) > patienceMillis) {
+        } else if (plan.now() - movingSince.computeIfAbsent(group, _ -> plan.now()) > patienceMillis) {
             movingSince.remove(group);
             current.stream()
                     .filter(host -> !holders.contains(host))

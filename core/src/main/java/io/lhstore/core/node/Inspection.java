@@ -22,7 +22,8 @@ final class Inspection {
             if (machine == null) {
                 continue;
             }
-            boolean leads = replica.raft().leading() instanceof Leader leader && leader.isCurrent();
+            Leader leader = replica.raft().leading();
+            boolean leads = leader != null && leader.isCurrent();
             if (leads) {
                 info.addLeads(replica.group());
             }

@@ -78,9 +78,7 @@ final class Membership {
         if (!asking.isDue()) {
             return;
         }
-        unfilled.removeIf(group -> !isPlacedHere(context.layout.placement(group))
-                || (replicas.find(group) instanceof Replica replica
-                        && replica.raft().isProven()));
+        unfilled.removeIf(group -> !isPlacedHere(context.layout.placement(group)) || isProven(group));
         if (!(isMember() && welcomed) && !seeds.isEmpty()) {
             context.outbox.send(
                     seeds.get(context.random.nextInt(seeds.size())),
@@ -212,6 +210,11 @@ final class Membership {
                 }
             }
         }
+    }
+
+    private boolean isProven(int group) {
+        Replica replica = replicas.find(group);
+        return replica != null && replica.raft().isProven();
     }
 
     private boolean isPlacedHere(@Nullable Placement placement) {

@@ -59,6 +59,7 @@ final class Upkeep {
     }
 
     private void measure(boolean buckets) {
+        @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
         record Measured(long freeBytes, long[] sizes) {}
         List<Replica> measured = new ArrayList<>();
         List<Range> ranges = new ArrayList<>();

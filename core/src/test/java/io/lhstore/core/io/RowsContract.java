@@ -181,7 +181,7 @@ public abstract class RowsContract {
         assertThat(rows.sequence()).isZero();
         assertThat(rows.checkpoint()).isEqualTo(ByteString.EMPTY);
         for (int i = 1; i <= 10; i++) {
-            write(version(KEY, i * 10, "v"), new SaveCheckpoint(ByteString.copyFromUtf8("c" + i)));
+            write(version(KEY, i * 10L, "v"), new SaveCheckpoint(ByteString.copyFromUtf8("c" + i)));
             if (i == 5) {
                 rows.flush();
             }

@@ -51,7 +51,7 @@ final class ModelFile {
 
     /** Buckets of one level differ by up to a tenth either way. */
     long bytes(ModelGroup group) {
-        double luck = 0.9 + 0.2 * ((group.number * 0x9E3779B9 >>> 22) / 1024.0);
+        double luck = 0.9 + 0.2 * (((group.number * 0x9E3779B9) >>> 22) / 1024.0);
         return Groups.isBucket(group.number) ? (long) Math.scalb((double) bytes * luck, -group.level) : 0;
     }
 
