@@ -77,6 +77,12 @@ final class Cluster {
 
     /** The table of the first node, given or learned of, to show that it has one. Fails at once if none has. */
     Layout layout() {
+        Layout layout = new Layout();
+        update(layout, firstWithTable());
+        return layout;
+    }
+
+    private String firstWithTable() {
         CompletableFuture<String> first = new CompletableFuture<>();
         List<String> known =
                 Driver.join(driver.submit(engine -> CompletableFuture.completedFuture(engine.knownAddresses())));
@@ -97,15 +103,29 @@ final class Cluster {
                                         ? Engine.cause(failure)
                                         : new UnavailableException(
                                                 "no node that answers belongs to a cluster yet: create one with `lhstore init`")));
-        Layout layout = new Layout();
-        update(layout, Driver.join(first));
-        return layout;
+        return Driver.join(first);
     }
 
-    private void update(Layout layout, String address) {
-        Request.Builder request = Request.newBuilder()
-                .setFetchTable(Request.FetchTable.newBuilder().setSince(layout.version()));
-        layout.apply(Driver.join(ask(address, request)).getTable());
+    /** The node may have stopped since it answered, so another is soon asked, with more time for a large table. */
+    private void update(Layout layout, String preferred) {
+        Request request = Request.newBuilder()
+                .setFetchTable(Request.FetchTable.newBuilder().setSince(layout.version()))
+                .build();
+        String address = preferred;
+        long left = driver.timeoutMillis();
+        for (long patience = INSPECT_MILLIS; ; patience *= 2) {
+            try {
+                layout.apply(Driver.join(ask(address, request, Math.min(patience, left)))
+                        .getTable());
+                return;
+            } catch (UnavailableException e) {
+                left -= patience;
+                if (left <= 0) {
+                    throw e;
+                }
+                address = firstWithTable();
+            }
+        }
     }
 
     /** Inspects every member. If one of them has a newer table, that one counts. */

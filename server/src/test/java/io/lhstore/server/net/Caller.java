@@ -21,7 +21,7 @@ public final class Caller implements AutoCloseable {
         this(new Socket(address.host(), address.port()));
     }
 
-    Caller(Socket socket) throws IOException {
+    public Caller(Socket socket) throws IOException {
         this.socket = socket;
         socket.setSoTimeout(30_000);
     }
