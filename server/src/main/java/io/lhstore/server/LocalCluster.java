@@ -8,8 +8,6 @@ import io.lhstore.core.settings.Settings;
 import io.lhstore.server.NodeProcess.Launch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -20,8 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,13 +32,6 @@ public final class LocalCluster implements AutoCloseable {
     private static final String HOST = "127.0.0.1";
     private static final int SEEDS = 5;
     private static final Duration SERVE_PATIENCE = Duration.ofMinutes(2);
-
-    private static final int FIRST_FREE_PORT = 20_000;
-    private static final int FREE_PORTS = 11_000;
-    private static final int SPARE_PORTS = 20;
-    /** A port also looks free while its node starts or is down, so the clusters of one process take turns. */
-    private static final AtomicInteger PORTS_TAKEN =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(FREE_PORTS));
 
     /** The shape of a new cluster. A restart keeps its shape, and takes only the options for processes that are set. */
     public static final class Options {
@@ -164,6 +153,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private final Path folder;
     private Options options = new Options();
+    private @Nullable FreePorts ports;
 
     private LocalCluster(Path folder) {
         this.folder = folder;
@@ -201,7 +191,8 @@ public final class LocalCluster implements AutoCloseable {
             throw new IllegalArgumentException(
                     options.nodes + " nodes cannot hold " + options.replicas + " replicas of each bucket");
         }
-        int first = options.port == 0 ? freePorts(options.nodes) : options.port;
+        ports = options.port == 0 ? FreePorts.claim(options.nodes) : null;
+        int first = ports == null ? options.port : ports.first();
         long memory = MemoryBudget.shareOfMachine(options.nodes).bytes();
         Launch template = new Launch("", "", memory, List.of(), List.of(), "");
         List<Launch> launches = IntStream.rangeClosed(1, options.nodes)
@@ -253,6 +244,9 @@ public final class LocalCluster implements AutoCloseable {
     public void close() {
         if (Files.exists(planFile())) {
             down();
+        }
+        if (ports != null) {
+            ports.close();
         }
     }
 
@@ -378,24 +372,6 @@ public final class LocalCluster implements AutoCloseable {
             Files.writeString(folder.resolve("addresses"), addresses() + "\n");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        }
-    }
-
-    /** With room to add nodes, and below the ports of outgoing connections, which could take a stopped node's. */
-    private static int freePorts(int nodes) {
-        while (true) {
-            int first = FIRST_FREE_PORT + PORTS_TAKEN.getAndAdd(nodes + SPARE_PORTS) % FREE_PORTS;
-            if (IntStream.range(first, first + nodes + SPARE_PORTS).allMatch(LocalCluster::isFree)) {
-                return first;
-            }
-        }
-    }
-
-    private static boolean isFree(int port) {
-        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return true;
-        } catch (IOException e) {
-            return false;
         }
     }
 }

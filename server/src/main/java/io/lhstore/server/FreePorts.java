@@ -1,0 +1,63 @@
+package io.lhstore.server;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/**
+ * A run of loopback ports for one local cluster. A port also looks free while its node starts or is down, so the ports
+ * come in blocks, and listening on a block's lowest port keeps other clusters out of it, in any process.
+ */
+record FreePorts(ServerSocket claim) implements AutoCloseable {
+    /** Below the ports of outgoing connections, which could take a stopped node's. */
+    private static final int LOWEST = 20_000;
+
+    private static final int BLOCKS = 340;
+    private static final int BLOCK_PORTS = 32;
+    private static final int PORTS_FOR_ADDED_NODES = 20;
+
+    static FreePorts claim(int nodes) {
+        int start = ThreadLocalRandom.current().nextInt(BLOCKS);
+        for (int block = start; block < start + BLOCKS; block++) {
+            Optional<FreePorts> ports = listen(LOWEST + block % BLOCKS * BLOCK_PORTS);
+            if (ports.isPresent() && ports.get().hasRoomFor(nodes + PORTS_FOR_ADDED_NODES)) {
+                return ports.get();
+            }
+            ports.ifPresent(FreePorts::close);
+        }
+        throw new IllegalStateException("found no run of free ports for " + nodes + " nodes");
+    }
+
+    int first() {
+        return claim.getLocalPort() + 1;
+    }
+
+    @Override
+    public void close() {
+        try {
+            claim.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private boolean hasRoomFor(int count) {
+        return IntStream.range(first(), first() + count).allMatch(port -> {
+            Optional<FreePorts> probe = listen(port);
+            probe.ifPresent(FreePorts::close);
+            return probe.isPresent();
+        });
+    }
+
+    private static Optional<FreePorts> listen(int port) {
+        try {
+            return Optional.of(new FreePorts(new ServerSocket(port, 1, InetAddress.getLoopbackAddress())));
+        } catch (IOException inUse) {
+            return Optional.empty();
+        }
+    }
+}
