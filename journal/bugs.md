@@ -30,3 +30,19 @@ None of these gave a wrong answer. The rate is the share of seeds that failed in
 | A hand-over never happened, and repairs queued behind it. | With a small backlog limit, the few records of an idle node made it "strained". The threshold has a floor. | 22 seeds in 30,000, minutes after the change |
 | A move of the control group never ended. | A dead old member held it up, so every newcomer was shunned, and then too few candidates were left to choose anew. | seed 20286, 1 in 30,000 |
 | Moves were given up as stuck in a run without faults. | The rate limit's allowance was capped at one part a tick, whatever rate was set: 100 MiB/s with the default sizes. | seed 22325, rerun as a seed that had once failed |
+
+## Found by reading the storage against its contracts
+
+Each has a test. None was seen in a run.
+
+| what could go wrong | cause and fix |
+|---|---|
+| **A node gave up a sound disk** that it had no permission to read, as after a copy made by root. | `Files.exists` also says no when it cannot tell. Only "no such file" now counts as missing. Reproduced with a real node, which now exits and names the file. |
+| **The cleaner could free a live value**, after which every read of it stops the node. | It sealed the newest value file without the writer's lock. A value already in the file, whose version could not be looked up yet, passed for garbage. It took a value of over 1 MiB and a writer that stalls between two statements. Sealing now takes that lock. |
+| A batch could be acknowledged in a log file whose name was not durable. | The sync of the folder was inside the step that is retried for a full disk, and the retry skipped it. It is now outside, so a failure stops the node. |
+
+## Found with data five times the memory
+
+| what went wrong | cause and fix |
+|---|---|
+| A small node never recovered from a few seconds of overload. | Late commits made the writer look up nearly every key on disk, which made commits later. See [storage-layout.md](storage-layout.md#data-beyond-memory). |
