@@ -56,7 +56,7 @@ final class History implements AutoCloseable {
     void written(FlatKey key, ByteBuffer value, boolean isLarge) {
         // In this order, a reader that the filter misled holds a ticket that the cache refuses.
         filter.add(key);
-        cache.written(key, value.array(), value.limit(), isLarge);
+        cache.written(key, value, isLarge);
     }
 
     /** To be called before anything below the stamp is freed or forgotten. */

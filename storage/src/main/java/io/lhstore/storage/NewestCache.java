@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
@@ -81,16 +82,16 @@ final class NewestCache implements AutoCloseable {
 
     synchronized void fill(FlatKey key, int ticket, byte[] value) {
         if (ticket(key) == ticket) {
-            put(slotOf(key), key, value, value.length);
+            put(slotOf(key), key, value, 0, value.length);
         }
     }
 
     /** To be called for each write, once a lookup would find it. Most keys that are written are not read soon. */
-    synchronized void written(FlatKey key, byte[] value, int length, boolean evenIfAbsent) {
+    synchronized void written(FlatKey key, ByteBuffer value, boolean evenIfAbsent) {
         tickets.setRelease(ticketOf(key), ticket(key) + 1);
         int slot = slotOf(key);
         if (evenIfAbsent || (hasTag(slots.get(slot), key) && offsetOf(slots.get(slot)) >= tail)) {
-            put(slot, key, value, length);
+            put(slot, key, value.array(), value.arrayOffset(), value.limit());
         }
     }
 
@@ -106,7 +107,7 @@ final class NewestCache implements AutoCloseable {
         return slots.getPlain(setOf(key));
     }
 
-    private void put(int slot, FlatKey key, byte[] value, int length) {
+    private void put(int slot, FlatKey key, byte[] value, int from, int length) {
         int bytes = Math.ceilDiv(HEADER_BYTES + key.bytes.length + length, UNIT) * UNIT;
         if (head % CHUNK_BYTES + bytes > CHUNK_BYTES) {
             head = Math.ceilDiv(head, CHUNK_BYTES) * CHUNK_BYTES;
@@ -123,7 +124,7 @@ final class NewestCache implements AutoCloseable {
         chunk.set(JAVA_SHORT_UNALIGNED, at, (short) key.bytes.length);
         chunk.set(JAVA_SHORT_UNALIGNED, at + Short.BYTES, (short) length);
         MemorySegment.copy(key.bytes, 0, chunk, JAVA_BYTE, at + HEADER_BYTES, key.bytes.length);
-        MemorySegment.copy(value, 0, chunk, JAVA_BYTE, at + HEADER_BYTES + key.bytes.length, length);
+        MemorySegment.copy(value, from, chunk, JAVA_BYTE, at + HEADER_BYTES + key.bytes.length, length);
         slots.setRelease(slot, (key.hash & TAG) | head / UNIT);
         head += bytes;
     }
@@ -142,7 +143,7 @@ final class NewestCache implements AutoCloseable {
     }
 
     private int setOf(FlatKey key) {
-        return (int) (Integer.toUnsignedLong((int) key.hash) * (slots.length() / WAYS) >>> 32) * WAYS;
+        return (int) ((Integer.toUnsignedLong((int) key.hash) * (slots.length() / WAYS)) >>> 32) * WAYS;
     }
 
     private static int ticketOf(FlatKey key) {

@@ -29,7 +29,7 @@ final class Pacer implements AutoCloseable {
         double rate = bytes * 1e9 / Math.max(now - lastNanos, REFILL_MICROS * 1000);
         lastNanos = now;
         intake = Math.max(rate, (intake + rate) / 2);
-        double allowed = Math.max(minBytesPerSecond, TIMES_THE_INTAKE * intake);
+        double allowed = Math.max((double) minBytesPerSecond, TIMES_THE_INTAKE * intake);
         limiter.setBytesPerSecond((long) (allowed * (1 + Math.max(0, filesBehind) / 2.0)));
     }
 

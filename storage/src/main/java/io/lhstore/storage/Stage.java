@@ -95,7 +95,7 @@ final class Stage {
                 .put(record + IS_NOTE, (byte) (key.isNote ? 1 : 0))
                 .put(record + KEY, key.bytes)
                 .putLong(stampAt, stamp)
-                .put(stampAt + Long.BYTES, value.array(), 0, value.limit());
+                .put(stampAt + Long.BYTES, value.array(), value.arrayOffset(), value.limit());
         end = stampAt + Long.BYTES + value.limit();
         order[count++] = (key.position() & HIGH_HALF) | record;
 

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import org.rocksdb.RocksDBException;
 
 /**
@@ -27,7 +28,7 @@ final class ValueCleaner {
     /** How far the oldest file that is not retired has been gone through. */
     private int offset;
 
-    private volatile long bytesMoved;
+    private final LongAdder bytesMoved = new LongAdder();
 
     ValueCleaner(ValueLog values, History history, RowWriter writer, SizeSample sample, Disk disk) {
         this.values = values;
@@ -38,7 +39,7 @@ final class ValueCleaner {
     }
 
     long bytesMoved() {
-        return bytesMoved;
+        return bytesMoved.sum();
     }
 
     void clean(long floor) throws RocksDBException {
@@ -110,7 +111,7 @@ final class ValueCleaner {
         }
         if (mayMove) {
             writer.move(new Version(entry.key(), newest.start(), newest.commit(), entry.value()), newest.stamp());
-            bytesMoved += entry.value().size();
+            bytesMoved.add(entry.value().size());
         }
         return mayMove;
     }

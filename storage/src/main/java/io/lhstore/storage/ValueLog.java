@@ -255,7 +255,8 @@ final class ValueLog implements AutoCloseable {
     }
 
     private void write(ValueFile file, ByteBuffer bytes) {
-        file.length += whenThereIsRoom(bytes.limit(), () -> Disk.write(file.channel, file.length, bytes.rewind()));
+        int offset = file.length;
+        file.length = offset + whenThereIsRoom(bytes.limit(), () -> Disk.write(file.channel, offset, bytes.rewind()));
         unsynced.add(file);
         long before = bytesWritten;
         bytesWritten = before + bytes.limit();

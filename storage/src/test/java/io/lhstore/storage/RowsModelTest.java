@@ -152,7 +152,7 @@ class RowsModelTest {
             long last = committed.getOrDefault(key, history == null ? 0 : history.lastKey());
             now += 4;
             // Commits arrive out of order across keys. Only a marker's start is odd, so that no two starts meet.
-            long start = Math.max(last + 2, now - 2 - 2 * random.nextInt(30));
+            long start = Math.max(last + 2, now - 2 - 2L * random.nextInt(30));
             int size = random.nextInt(random.nextInt(300) == 0 ? noise.size() : random.nextBoolean() ? 50 : 8000);
             int from = random.nextInt(noise.size() - size);
             ByteString value = random.nextInt(8) == 0 ? null : noise.substring(from, from + size);
