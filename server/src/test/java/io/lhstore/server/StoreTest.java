@@ -27,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -161,6 +163,26 @@ class StoreTest {
     }
 
     @Test
+    void withoutTurnsAndOnTheCallersExecutorEveryIncrementCountsOnceToo() {
+        Key key = Key.of("hot-without-turns");
+        try (ExecutorService own = Executors.newFixedThreadPool(
+                        4, Thread.ofPlatform().name("own").factory());
+                Store plain = cluster.builder().turns(false).executor(own).connect()) {
+            all(
+                    40,
+                    i -> plain.transactAsync(tx -> {
+                        assertThat(Thread.currentThread().getName()).isEqualTo("own");
+                        tx.put(
+                                key,
+                                new byte[tx.get(key).map(value -> value.length).orElse(0) + 1]);
+                        return null;
+                    }));
+            assertThat(plain.statistics().turns()).isZero();
+        }
+        assertThat(read(key)).hasSize(40);
+    }
+
+    @Test
     void aCounterKeepsItsValueThroughFoldsAndNeverConflicts() {
         Counter counter = new Counter(store, "counter");
         all(
@@ -171,8 +193,9 @@ class StoreTest {
                     return null;
                 }));
         assertThat(counter.get()).isEqualTo(4000);
+        counter.add(-5);
         counter.fold();
-        assertThat(counter.get()).isEqualTo(4000);
+        assertThat(counter.get()).isEqualTo(3995);
         assertThat(store.<Long>transact(tx -> tx.list("counter", "").count())).isEqualTo(1);
     }
 

@@ -1,7 +1,6 @@
 package io.lhstore.core.settings;
 
 import java.util.EnumMap;
-import java.util.Map;
 
 /** An immutable value for each {@link Setting}. */
 public final class Settings {
@@ -30,11 +29,6 @@ public final class Settings {
 
     public boolean isOn(Setting setting) {
         return get(setting) != 0;
-    }
-
-    /** The settings that were given a value. */
-    public Map<Setting, Long> changed() {
-        return new EnumMap<>(changed);
     }
 
     @Override
