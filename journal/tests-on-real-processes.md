@@ -1,0 +1,27 @@
+# Tests on real processes
+
+## Free ports
+
+**Problem.** `CrashTest` failed once in the first four whole runs with "address already in use". A local cluster needs a
+run of ports, and it took a random run that was free at that moment. But a port stays free until the node's JVM has
+started, and is free again while a test has the node down. Six clusters run at once, and other builds ran beside them.
+
+| option | verdict |
+|---|---|
+| Try other ports when a node can't listen | Rejected on paper. By then our other nodes may have asked the stranger on that port to let them join, which spoils its test too. |
+| One counter in the process | Built first. It separates the tests of one module, but not a `cluster up --port 0` that they start, nor a second build. |
+| Blocks of 32, each claimed by listening on its lowest port | Won. The kernel is the lock, and releases it however the process ends. |
+
+What is left: the `cluster up` command ends, and its claim with it, so such a cluster's ports are open to others while
+its first node is down.
+
+## A saved data folder
+
+**Problem.** A node's advertised address is its identity, so a folder that is kept in git belongs to one address for ever.
+A fixed port would make two builds on one machine collide, and rewriting the address would test a folder that no version
+ever wrote. The saved node advertises a name, and each run maps it to a random loopback address through
+`jdk.net.hosts.file`.
+
+The archive has one node. With three, two sound replicas would refill one that a new version misread as damaged, and the
+test could pass on lost data. The first generator waited for ever for a split: a bucket's size counts only the newest
+version of each key, after the client has packed it, so it was less than half of what had been written.
