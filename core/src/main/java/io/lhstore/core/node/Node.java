@@ -123,7 +123,7 @@ public final class Node {
 
     /** Whether latency now matters more than large batches, for this node or a peer. */
     public boolean isHurried() {
-        return context.isHurried() || context.peers.anyHurried(context.now());
+        return context.hurry.isOn() || context.peers.anyHurried(context.now());
     }
 
     public NodeInfo inspect(Request.Inspect what) {
@@ -146,7 +146,7 @@ public final class Node {
                 .setTableVersion(context.layout.version())
                 .setDiskFull(admission.isDiskFull())
                 .setStrained(admission.isStrained())
-                .setHurried(context.isHurried());
+                .setHurried(context.hurry.isOn());
     }
 
     private void receiveFromPeer(int from, Frame frame) {

@@ -26,18 +26,19 @@ public final class Context {
     public final Layout layout = new Layout();
     public final Peers peers = new Peers();
     public final Queue<Question> questions = new ArrayDeque<>();
+    public final Hurry hurry;
     public final Outbox outbox;
     public final SharedLog log;
     public final SharedRows rows;
 
     private int self;
     private long safePoint;
-    private long hurriedUntil;
 
     public Context(Settings settings, Environment environment) {
         this.settings = settings;
         random = environment.random();
         clock = new Clock(settings.get(Setting.HEARTBEAT_MILLIS));
+        hurry = new Hurry(clock);
         outbox = new Outbox(environment.network(), layout, counters);
         log = new SharedLog(environment, settings, clock, counters);
         rows = new SharedRows(environment, log, settings.get(Setting.BATCH_BYTES));
@@ -62,15 +63,6 @@ public final class Context {
             safePoint = timestamp;
             log.append(LogRecord.newBuilder().setSafePoint(timestamp).build());
         }
-    }
-
-    /** A long queue for a hot row here moves only as fast as one transaction goes round. */
-    public void hurry() {
-        hurriedUntil = now() + settings.get(Setting.HEARTBEAT_MILLIS);
-    }
-
-    public boolean isHurried() {
-        return now() < hurriedUntil;
     }
 
     public long now() {

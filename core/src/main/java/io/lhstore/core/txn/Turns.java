@@ -30,7 +30,7 @@ final class Turns {
         private long donor;
     }
 
-    private static final int LONG_QUEUE = 6;
+    private static final int LONG_QUEUE = 2;
 
     private final Context context;
     private final Consumer<Cell> onIdle;
@@ -63,9 +63,6 @@ final class Turns {
         } else {
             queue.waiting.put(ticket, new Waiter(call, cell.lock == null ? 0 : cell.lock.getStart()));
             cell.wanted |= cell.lock != null;
-            if (queue.waiting.size() >= LONG_QUEUE) {
-                context.hurry();
-            }
         }
         grant(cell, queue);
     }
@@ -131,6 +128,9 @@ final class Turns {
                 queue.holder = next.call.request().getTimestamp();
                 queue.grantedAt = context.now();
                 context.count(Counter.TURNS);
+                if (queue.waiting.size() >= LONG_QUEUE) {
+                    context.hurry.queued();
+                }
                 next.call.reply(Response.newBuilder().setTimestamp(next.lockMet == queue.donor ? 0 : queue.spare));
             }
         }
