@@ -48,6 +48,9 @@ The restart rule is why the first three hid. It treats every restarted disk as o
 that really did forget its last millisecond harms nobody, until a second disk does too. The last two rows are the honest
 limit of the seeds: a bug that needs four or five events in a row can pass thousands of them.
 
+Plants also age. One that skipped the safe point's check after a read was caught at seed 12, and then survived everything
+once reads were also checked on arrival. What was left of it, a safe point that overtakes a waiting read, had no test.
+
 ## Failures that were the simulator's own
 
 Each was settled by what the store promises, not by a longer limit. The 60 s for each demand never changed.

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.testing.Crashes.Stage;
+import io.lhstore.core.io.Workers.Lane;
+import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -212,6 +214,25 @@ class TransactionFaultsTest extends Script {
         assertThatThrownBy(() -> await(on(holder, txn.write(SECONDARY, "stale")::commit)))
                 .isInstanceOf(SnapshotTooOldException.class);
         assertThat(get(SECONDARY)).isNull();
+    }
+
+    @Test
+    void aReadThatTheSafePointOvertakesIsTooOld() {
+        retentionMillis = 5000;
+        settings = settings.with(Setting.WAIT_MILLIS, 60_000);
+        start(3, 2);
+        put(PRIMARY, "old");
+        long snapshot = timestamp();
+        long overwritten = await(write(someone, "new", PRIMARY));
+        Host leader = leader(0);
+        leader.hang(List.of(Lane.READ));
+        CompletableFuture<Response> answer = ask(leader, getAt(PRIMARY, snapshot));
+        until("the safe point passes", () -> cluster.layout.safePoint() > overwritten);
+        seconds(2);
+        assertThat(answer).isNotDone();
+        leader.hang(List.of());
+
+        assertThat(await(answer).getCode()).isEqualTo(Code.TOO_OLD);
     }
 
     private CompletableFuture<Long> transact(Client client, Program program) {
