@@ -30,7 +30,7 @@ A new term and a hand-over take the same path, so the rare case runs on well-wor
 The plan was one heartbeat for each pair of nodes, with boot ids and step-down notices, so that an idle bucket costs
 nothing. That needs a way to repair a lost step-down notice, or a follower waits for ever. What was built is plain Raft
 heartbeats, all sent in the same tick, so they share one frame for each pair of nodes. No state can go stale, and the
-cost of 1,000 idle replicas is in [the figures](../docs/benchmarks.md).
+cost of 1,000 idle replicas is in [the figures](../docs/monitoring.md).
 
 ## Two holes that the design had
 

@@ -39,7 +39,8 @@ The storage layout changed between the third row and the fourth.
   (467 µs against 407), and one read from a cold disk would stall every bucket.
 - **Lingering was a wrong guess here.** It was expected to be the main gain. With saturated cores the run queue makes the
   batches anyway, and the paced runs cost more. Those pairs shared their cores with other work, so this is weak evidence
-  against it, not proof. It also adds to every hop, which a hot row's rate cannot afford.
+  against it, not proof. It also adds to every hop, which a hot row's rate cannot afford. On an idle machine a short pace
+  did pay, and is now built: see [speed](speed.md).
 
 In the first profile (8,000 a second) the loop was 32% of all CPU: system calls 8, parsing frames 2.5, encoding under 1.5.
 So frames are copied through one reused array and not parsed in place. Aliasing would save about one per cent, and a key
