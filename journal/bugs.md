@@ -46,3 +46,12 @@ Each has a test. None was seen in a run.
 | what went wrong | cause and fix |
 |---|---|
 | A small node never recovered from a few seconds of overload. | Late commits made the writer look up nearly every key on disk, which made commits later. See [storage-layout.md](storage-layout.md#data-beyond-memory). |
+
+## Found by running the tests again and again
+
+**`status` said healthy too early.** `CrashTest` empties node 2, waits for health, and kills node 1. Once, no commit
+followed. A loop of those steps failed 1 time in 10: a bucket had just split, the child was not yet in the table, and
+`status` looked only at the table, so it missed that the child was still unproven on node 2. An operator who replaces
+disks one at a time relies on exactly that answer. It now also examines the groups that only nodes name. Reading the same
+path showed that an emptied node with no replicas yet had nothing to complain of, so its `/health` said 200; a node now
+says that it is refilling.

@@ -7,6 +7,7 @@ import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Placement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,6 +54,11 @@ final class Diagnosis {
             locks += info.getLockCount();
         }
         Survey.placements(layout).forEach(this::examine);
+        unlistedChildren().forEach(this::examine);
+        List<Integer> refilling = survey.infos().stream()
+                .filter(NodeInfo::getRefilling)
+                .map(info -> info.getMember().getId())
+                .toList();
         List<Status.Node> nodes =
                 Survey.members(layout).stream().map(this::node).toList();
 
@@ -60,8 +66,15 @@ final class Diagnosis {
         outages.forEach((trouble, groups) -> problems.add(name(groups) + ": " + trouble));
         nodes.forEach(node -> describe(node, problems));
         weaknesses.forEach((trouble, groups) -> problems.add(name(groups) + ": " + trouble));
+        if (!refilling.isEmpty()) {
+            problems.add(
+                    nodes(refilling) + " started with an empty disk, which is being filled. This needs no action.");
+        }
         return new Status(
-                nodes.stream().allMatch(Status.Node::up) && underReplicated == 0 && leaderless == 0,
+                nodes.stream().allMatch(Status.Node::up)
+                        && refilling.isEmpty()
+                        && underReplicated == 0
+                        && leaderless == 0,
                 layout.buckets(),
                 Lh.level(layout.buckets()),
                 Lh.splitPointer(layout.buckets()),
@@ -81,6 +94,20 @@ final class Diagnosis {
                 nodes,
                 problems,
                 counters);
+    }
+
+    /** A split reaches the table a moment after its nodes, and the child can be in trouble before that. */
+    private Collection<Placement> unlistedChildren() {
+        Map<Integer, Placement> children = new TreeMap<>();
+        reported.values().stream()
+                .filter(replica -> layout.placement(replica.getGroup()) == null)
+                .forEach(replica -> children.put(
+                        replica.getGroup(),
+                        Placement.newBuilder()
+                                .setGroup(replica.getGroup())
+                                .addAllReplicas(replica.getConfiguration().getVotersList())
+                                .build()));
+        return children.values();
     }
 
     private void examine(Placement placement) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Parameters;
@@ -65,6 +66,27 @@ class DiagnosisTest {
         nodes.get(3).addReplicas(NodeInfo.Replica.newBuilder().setProven(true).addAiling(5));
         assertThat(status()).returns(false, Status::healthy).returns(0, Status::mayFail);
         assertThat(status().problems()).singleElement().asString().startsWith("bucket 0: catching up on node 5");
+    }
+
+    @Test
+    void aChildThatTheTableDoesNotListYetCounts() {
+        NodeInfo.Replica.Builder child = NodeInfo.Replica.newBuilder()
+                .setGroup(1)
+                .setLeader(3)
+                .setProven(true)
+                .setConfiguration(Configuration.newBuilder().addAllVoters(List.of(3, 4, 5)));
+        nodes.get(3).addLeads(1).addReplicas(child);
+        assertThat(status().healthy()).isTrue();
+        nodes.get(4).addReplicas(child.setProven(false));
+        assertThat(status()).returns(false, Status::healthy).returns(0, Status::mayFail);
+        assertThat(status().problems()).singleElement().asString().startsWith("bucket 1: catching up on node 4");
+    }
+
+    @Test
+    void anEmptiedNodeIsNotHealthyEvenBeforeItsLeadersNotice() {
+        nodes.get(4).setRefilling(true);
+        assertThat(status().healthy()).isFalse();
+        assertThat(status().problems()).singleElement().asString().startsWith("node 4 started with an empty disk");
     }
 
     @Test

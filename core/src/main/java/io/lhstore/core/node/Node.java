@@ -131,6 +131,7 @@ public final class Node {
                 .setMember(membership.self())
                 .setCluster(context.layout.parameters().getCluster())
                 .setTableVersion(context.layout.version())
+                .setRefilling(membership.isRefilling())
                 .setDiskFull(admission.isDiskFull())
                 .setLogBytes(checkpoints.logBytes())
                 .setSafePoint(context.safePoint())

@@ -16,6 +16,9 @@ public record Readings(NodeInfo node, Map<String, Long> figures) {
         if (node.getDiskFull()) {
             problems.add("the disk is full");
         }
+        if (node.getRefilling()) {
+            problems.add("its empty disk is still being filled");
+        }
         if (unproven() > 0) {
             problems.add(unproven() + " replicas are still catching up");
         }
