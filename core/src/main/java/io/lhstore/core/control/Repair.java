@@ -5,7 +5,9 @@ import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.wire.Placement;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -21,10 +23,16 @@ final class Repair {
     /** A snapshot may share its sender's and its receiver's rate limits with this many others. */
     private static final int SNAPSHOT_SLOWDOWN = 32;
 
+    private static final int MOST_DOUBLINGS = 8;
+
     private final Plan plan;
     private final Roster roster;
     private final Placer placer;
     private final Settings settings;
+
+    /** A snapshot carries history that a bucket's size leaves out, so each overdue move doubles the next one's time. */
+    private final Map<Integer, Integer> doublings = new HashMap<>();
+
     private int nextInspected;
 
     Repair(Plan plan, Roster roster, Placer placer, Settings settings) {
@@ -35,6 +43,7 @@ final class Repair {
     }
 
     void order() {
+        doublings.keySet().retainAll(plan.moves().keySet());
         List.copyOf(plan.moves().keySet()).forEach(this::watch);
         for (Host host : roster.all()) {
             if (!host.keepsBuckets()) {
@@ -80,7 +89,7 @@ final class Repair {
         List<Host> target = plan.hosts(placement);
         long patience = settings.get(Setting.MOVE_PATIENCE_MILLIS)
                 + plan.bytes(bucket) * SNAPSHOT_SLOWDOWN * 1000 / settings.get(Setting.SNAPSHOT_BYTES_PER_SECOND);
-        boolean overdue = plan.now() - move.orderedAt() > patience;
+        boolean overdue = plan.now() - move.orderedAt() > patience << doublings.getOrDefault(bucket, 0);
         Predicate<Host> sound =
                 host -> move.newcomers().contains(host) ? host.takesBuckets() && !overdue : host.keepsBuckets();
         // A drain waits for the move to end: a second change of home without the fence could cost a third forward.
@@ -89,6 +98,7 @@ final class Repair {
             return;
         }
         if (overdue && Host.majorityLive(roster.get(placement.getReplicasList()))) {
+            doublings.merge(bucket, 1, (before, one) -> Math.min(MOST_DOUBLINGS, before + one));
             move.newcomers().forEach(host -> host.shun(plan.now() + 2 * patience));
         }
         int replicas = plan.parameters().getReplicas();
