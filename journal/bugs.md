@@ -8,6 +8,18 @@
   whose disks had since been replaced, and fill them from its stale copy. A node now refuses a snapshot from a
   configuration that the table shows to be over.
 
+## Found on real processes
+
+None gave a wrong answer, but the first two could lose data. [The independent check](independent-check.md) has the runs.
+
+| what went wrong | cause and fix | found by |
+|---|---|---|
+| **A node took its own sound disk for damaged, and emptied it.** The client's retry could have done the same to the next leader. | A read below the safe point was refused only after it had been done. RocksDB enforces a raised history floor only from its next flush, so it returned an old version whose value file had been freed. The rows check the floor themselves, such reads are refused first, and a pointer to a freed file stops the node and wipes nothing. | `chaos`, after 5 minutes, and only because it led to the third row. `chaos` now fails on any disk that is set aside. |
+| **`node remove` destroyed 8 buckets for good,** on the advice of `status`. | With A down and B's disk replaced, the guard counted live nodes and not a quorum, and a removed A may never start again. A node is now removed only once no configuration names it. `status` had also called this wait an election, since a blank replica reports nothing. | Reading the guard, then doing what `status` said |
+| An emptied node never rejoined. | Every address in its `--join` had been replaced. The control group now invites silent members. | `chaos` |
+| A long-lived client could commit but not give admin commands. | Those went only to its first addresses. They now also go to the members that it knows. | `chaos`, after 5 minutes |
+| `node remove` waited out its timeout after the node was gone. | It asked the node that had answered first for the table, with the whole timeout, and that was the node that was exiting. It now turns to another after 3 s. | `chaos`, after 6 minutes |
+
 ## Found by simulation
 
 None of these gave a wrong answer. The rate is the share of seeds that failed in the run that first showed the bug.
