@@ -105,6 +105,56 @@ RocksDB's estimates know nothing of the stage or the value log, and count garbag
 proportion to size, as in FoundationDB. It is saved with each checkpoint, and replay brings it up to date. It also tells
 the cleaner how much is live, and when an idle node should compact.
 
+## Data beyond memory
+
+Three nodes of 512 MiB with 10.4 GiB between them, on four cores, at 4,000 commits a second (`bin/large-data`; the last
+run's figures are in docs/large-data.md). The machine's load was 45 to 80 throughout.
+
+| run | result |
+|---|---|
+| 1. As it was | Collapsed from the first second and stayed so: p99 of 5 to 10 s, with drops and failures. Stopped after 155 s. Begun again without a backlog, the same nodes held the rate. |
+| 2. A larger table of commit bounds; CPU priority over the machine's other work | Held, but for one episode of 9 s with a longest wait of 4.4 s. Stopped after 243 s. |
+| 3. Also four read threads for two, and compactions at 10 MiB/s or more for 32 | Held for 900 s. The longest wait was 1.8 s, during a 2 GB burst of other writes: still a miss. |
+
+**The collapse.** The write lane was busy 96% of the time, and five of six thread dumps had it in `History.peek`. The
+writer looks a key up when a later commit has already passed through the key's slot in the table of commit bounds. A small
+node had 8,192 slots for 20,000 writes a second. So once commits were a second late nearly every write read the disk, on
+one thread, which made commits later. The table now has 262,144 slots on every node. Offered 8,000 a second on the same
+data, without priority, one run of 25 s each: 2,481 a second before and 4,205 after, with the write lane at 87% and 29%.
+The nodes were restarted between the two, and the machine's load fell from 55 to 47.
+
+**Run 2's episode** fell inside one node's full merge, which at 32 MiB/s takes about a core, with two read threads that
+were 40 to 60% busy at other times. Both were changed at once for lack of time, so I don't know which mattered, or whether
+the cause was the machine's other work.
+
+Considered and not built: Bloom filters of recent keys beside the table, which cost every write another cache miss; and a
+low CPU priority for compactions, which could stall writes on a saturated node.
+
+## Power loss
+
+`bin/power-loss` shuts the file system down under frozen nodes. Copying a loop device's backing file was the first idea,
+but the kernel goes on writing during the copy, so it is no state that a disk ever had.
+
+| file system, nodes | cuts, by turns of one node and of all | result |
+|---|---|---|
+| ext4, 4 | 6, and 28 | No wrong answer, lost commit or damaged disk |
+| XFS, 3 | 23 | The same |
+| ext4, 3, with the value log's syncs taken out | 1 | Caught: a node called its disk damaged |
+
+The backing files were in memory, so syncs were faster than a disk's. The runs include splits, snapshots and
+checkpoints, and with four nodes also moves.
+
+## The review
+
+Its findings are in [bugs.md](bugs.md). These held up, by reading:
+
+- Values are synced, with their names, before the batch that points to them reaches RocksDB. The list of files is in that
+  same batch.
+- A file is freed only below the floor, the floor is at most one above the last flushed stamp, and RocksDB syncs the
+  floor to its manifest. So a crash cannot bring back a pointer to a freed file.
+- The node logs a safe point before the rows act on it, and an open export holds the floor at its own safe point.
+- A reader that meets a freed or recycled file looks the key up again.
+
 ## Wrong guesses
 
 - That RocksDB would cost the 3 to 5 µs a put of the design-study figures. That is the insertion alone.
@@ -121,3 +171,7 @@ the cleaner how much is live, and when an idle node should compact.
   catches up.
 - A clear empties the whole newest-version cache.
 - An open export holds back the node's clean-up.
+- A snapshot's versions are old, so the writer looks up each one as it installs them. This is not measured on data beyond
+  memory.
+- If the disk loses a value file that is retired but not yet freed, the start does not notice. A read of an old version
+  in it stops the node, until the safe point has passed.
