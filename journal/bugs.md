@@ -61,9 +61,9 @@ Each has a test. None was seen in a run.
 
 ## Found by running the tests again and again
 
-**`status` said healthy too early.** `CrashTest` empties node 2, waits for health, and kills node 1. Once, no commit
-followed. A loop of those steps failed 1 time in 10: a bucket had just split, the child was not yet in the table, and
+**`status` said healthy too early.** `CrashTest` empties node 2, waits for health, and kills node 1. Twice, no commit
+followed. A loop of those steps failed in one of its first 10 rounds: a bucket had just split, the child was not yet in the table, and
 `status` looked only at the table, so it missed that the child was still unproven on node 2. An operator who replaces
 disks one at a time relies on exactly that answer. It now also examines the groups that only nodes name. Reading the same
 path showed that an emptied node with no replicas yet had nothing to complain of, so its `/health` said 200; a node now
-says that it is refilling.
+says that it is refilling. The same loop then passed 109 times in 109.
