@@ -182,9 +182,13 @@ abstract class WorkloadCommand implements Callable<Integer> {
 
     @Command(name = "crawl", description = "The main job: update a page, three links and a score.")
     static final class CrawlCommand extends PagesCommand {
+        @Option(names = "--scores", paramLabel = "N", description = "Default: ten for each page.")
+        private @Nullable Integer scores;
+
         @Override
         Workload workload(Clients clients) {
-            return new Crawl(clients, Dataset.crawl(pages));
+            Dataset data = Dataset.crawl(pages);
+            return new Crawl(clients, scores == null ? data : data.withScores(scores));
         }
     }
 

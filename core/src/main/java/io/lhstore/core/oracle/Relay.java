@@ -4,6 +4,7 @@ import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
@@ -11,9 +12,13 @@ import java.util.List;
 
 /** Combines the timestamp requests of one pass of the loop into one, which is sent after they all arrived. */
 public final class Relay {
+    /** For a dedicated relay, so that the oracle's load depends on the round trip and not on how fast relays turn. */
+    private static final int MOST_IN_FLIGHT = 2;
+
     private final Context context;
     private List<Call> calls = new ArrayList<>();
     private int count;
+    private int inFlight;
     private long oldestOpen;
 
     public Relay(Context context) {
@@ -23,7 +28,7 @@ public final class Relay {
     public void serve(Call call) {
         context.count(Counter.TIMESTAMP_REQUESTS);
         if (count + count(call) > Limits.TIMESTAMP_BATCH) {
-            flush();
+            send();
         }
         calls.add(call);
         count += count(call);
@@ -34,14 +39,29 @@ public final class Relay {
     }
 
     public void flush() {
+        if (!calls.isEmpty() && (inFlight < MOST_IN_FLIGHT || !isDedicated())) {
+            send();
+        }
+    }
+
+    private boolean isDedicated() {
+        Member self = context.layout.member(context.self());
+        return self != null && self.getRole() == Member.Role.RELAY;
+    }
+
+    private void send() {
         if (calls.isEmpty()) {
             return;
         }
+        inFlight++;
         List<Call> batch = calls;
         Request combined = Request.newBuilder()
                 .setTimestamps(Request.Timestamps.newBuilder().setCount(count).setOldestOpen(oldestOpen))
                 .build();
-        context.questions.add(new Context.Question(combined, answer -> share(batch, answer.build())));
+        context.questions.add(new Context.Question(combined, answer -> {
+            inFlight--;
+            share(batch, answer.build());
+        }));
         calls = new ArrayList<>();
         count = 0;
         oldestOpen = 0;
