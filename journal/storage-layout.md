@@ -138,6 +138,7 @@ but the kernel goes on writing during the copy, so it is no state that a disk ev
 | file system, nodes | cuts, by turns of one node and of all | result |
 |---|---|---|
 | ext4, 4 | 6, and 28 | No wrong answer, lost commit or damaged disk |
+| ext4, 3 | 24 | The same. The metrics showed the cleaner moving values. |
 | XFS, 3 | 23 | The same |
 | ext4, 3, with the value log's syncs taken out | 1 | Caught: a node called its disk damaged |
 
