@@ -66,3 +66,8 @@ Each was settled by what the store promises, not by a longer limit. The 60 s for
   has come and gone there. Repeating old frames at random did not produce it; `SplitFaultsTest` scripts it.
 - Two groups that each lose a different disk at once are within the guarantee, but runs lose one disk at a time.
 - The blocking client, `Admin` and `verify` are outside the engine, so only tests on real processes run them.
+
+## The last runs
+
+On commit d1c0f9a, 100,000 seeds passed, in 322 s on 14 threads, and `bin/plants` caught all 21 planted bugs. The same
+100,000 had passed on 298eb9a, a few commits before.
