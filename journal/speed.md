@@ -48,6 +48,8 @@ is dear, and a skip list misses on every step.
   over 2% of a node's commits. That refinement was not timed by itself.
 - **That compactions cause the tail.** [Running them at a low priority](speed-low-priority.patch), at a fixed 42,000 a
   second, gave a p99 of 218, 1,663 and 643 ms against 2,032, 297 and 713. It was dropped as no gain.
+- **That eight seconds warm a JVM.** `read` measured 0.6 times PostgreSQL after 8 s of warm-up, and 1.4 times after 20 s.
+  The `crawl` comparison had 15 s and a search behind it, and `hot` only 8 s, so `hot` may be understated too.
 
 ## What is left
 
