@@ -1,19 +1,16 @@
 # The independent check
 
 A model that wrote none of the system checked it from outside, through the public client and commands, and by reading
-`raft`, `core`, `storage` and the client against the design's rules. All runs were on one 32-core machine with a load
-average of 50 to 90, so they say nothing about speed. The code changed throughout; runs are listed in order.
+`raft`, `core`, `storage` and the client against the design's rules. Except where it says otherwise, runs were on one
+32-core machine with a load average of up to 90, so they say nothing about speed. The code changed throughout; runs are listed in order.
 
 ## Result
 
 No run gave a wrong answer or lost a commit. The check found seven faults, two by reading and five on real processes,
 of which three could lose data or serve stale data and one could end the cluster. All are fixed: see [bugs.md](bugs.md).
 
-**Not shown:**
-
-- **An unbroken hour of `chaos`.** Each attempt ended early, as listed below, and after the last fix no hour was left.
-- **Separate machines.** None could be had for this check. Power cuts and wrong clocks were imitated on one machine, and
-  partitions were made by proxies. The install steps were followed without systemd.
+**Not shown: an unbroken hour of `chaos`.** Each attempt ended early, as listed below, and after the last fix no hour was
+left. The install steps were followed without systemd.
 
 ## Runs of `chaos`
 
@@ -28,9 +25,28 @@ of which three could lose data or serve stale data and one could end the cluster
 | 9, with `--replicas 5` and 8 of the faults | 9 min | 56,770 | 446,649 | passed |
 | 105, the same build as 106 | 32 min | 265,131 | 2,794,199 | `node remove` hung in the same way |
 | 107 | 15 min | 106,207 | 854,914 | passed |
+| 108 | 40 min | 354,392 | 4,204,863 | passed, with 89 kills of one node and 20 of all, 38 lost disks, 38 nodes replaced and 559 buckets |
+| 109, the last build | 13 min | 132,282 | 1,026,727 | passed |
 
 With the restart rule off, the same command reports lost commits. [history-checker.md](history-checker.md) says what it
 took to get there.
+
+## On separate machines
+
+Five 2-core virtual machines and one for the load, with TLS, installed from the release archive by docs/operations.md and
+docs/security.md, which needed no correction. Buckets of 32 KiB, 10 s of retention, and a checkpoint every 8 MiB. One
+`chaos --load-only` of 330 s ran through all the faults: 70,912 commits, 2,930 unknown outcomes and 533,551 reads
+checked, with no violation and a clean `verify`.
+
+| fault | outcome |
+|---|---|
+| Power loss that drops unsynced writes: twice on one machine, three times on all | Back by itself each time, with no disk set aside. These machines keep direct writes, so the log's own sync is tested only by the local cuts below. |
+| Two partitions of two against three, and one that was one-way | No wrong answer. |
+| Clocks set from 150 minutes behind to 250 ahead, from the second minute on | No wrong answer. |
+| A disk replaced by an empty one | Healthy again within 10 s. |
+| A machine destroyed | Its buckets were rebuilt unaided within 45 s; healthy after `node remove`. |
+| The other four restarted 14 s apart, under `bench bank` at 100 a second | 7,158 checks, none wrong, exit 0; slowest transaction 1.1 s. |
+| A backup restored into a new cluster | The same 6,069 keys. |
 
 ## Other runs
 
@@ -42,6 +58,7 @@ the log's syncs, the cluster does not come back, so it has teeth.
 |---|---|
 | 180 s of `chaos` with 30 power cuts of one node and 11 of all | passed; no operator, no disk set aside |
 | 150 s with power cuts, pauses and partitions, and each clock up to 8 hours off and jumping every 16 s | passed |
+| The same for 600 s on the last build: 43 cuts of one node and 16 of all | passed; 588,522 reads checked |
 | `bench crawl` and `chaos --load-only` together, 350,000 keys, 512 MiB nodes, 6 power cuts of one and 3 of all | 882,727 and 156,900 checks, none wrong; `verify` clean |
 | No faults, frozen images, 52 splits, two nodes added and one drained | 27,299 single and 151 double forwards; none refused |
 | Five TLS nodes from the release archive, by docs/operations.md; restarted one by one under `bench bank` | 14,850 checks, none wrong, exit 0; slowest transaction 3.9 s |
@@ -67,6 +84,8 @@ the log's syncs, the cluster does not come back, so it has teeth.
 - An idle bucket costs a heartbeat, not nothing ([replication-unit.md](replication-unit.md)).
 - A clock that jumps ahead costs more than time if the oracle then fails over: the next leader doesn't know of the jump, so
   history becomes too old early. By reading; no answer is wrong.
+- In three runs (seeds 9, 108 and 109) the closing checks took two minutes, which is one timeout, and then passed. The likely
+  cause, by reading and not confirmed: `verify` keeps asking a replica that has just moved away until its timeout.
 - A group that has lost two of three disks has no way back but a backup, even though the third holds nearly everything.
 - Several speed targets are missed; docs/growth.md marks them. Speed, the design's scale, full and hung disks, and failed
   syncs were not checked here.
