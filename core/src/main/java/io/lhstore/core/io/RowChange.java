@@ -11,7 +11,11 @@ public sealed interface RowChange {
             ByteString key,
             long start,
             long commit,
-            @Nullable ByteString value) implements RowChange {}
+            @Nullable ByteString value) implements RowChange {
+        public long bytes() {
+            return key.size() + (value == null ? 0L : value.size());
+        }
+    }
 
     /** The transaction that started then was rolled back on this key. */
     record RollbackMarker(ByteString key, long start) implements RowChange {}

@@ -19,7 +19,11 @@ public interface Rows {
     long ROLLED_BACK = -1;
 
     /** Live versions in key order, and the key to go on from, or null if there is no more. */
-    record Page(List<Version> versions, @Nullable ByteString resume) {}
+    record Page(List<Version> versions, @Nullable ByteString resume) {
+        public long bytes() {
+            return versions.stream().mapToLong(Version::bytes).sum();
+        }
+    }
 
     /**
      * The contents of a range as they were when it was opened, each key's versions oldest first. It may leave out what

@@ -129,7 +129,7 @@ final class Membership {
         enter(table);
         welcomed = true;
         announcements = 25;
-        asking.hurry();
+        asking.makeDue();
     }
 
     /** Returns false if the node that asks has no id yet, and needs one from the control group. */

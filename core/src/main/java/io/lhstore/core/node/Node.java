@@ -103,7 +103,7 @@ public final class Node {
             router.tick();
             reporter.tick();
             upkeep.tick();
-            context.rows.hurry();
+            context.rows.writeSoon();
         }
     }
 

@@ -280,7 +280,7 @@ public final class Replica {
         if (Groups.isBucket(group)) {
             // Followers keep no copy of recent writes, so the rows must show them all first.
             beginning.afterWritten(open);
-            context.rows.hurry();
+            context.rows.writeSoon();
         } else {
             open.run();
         }

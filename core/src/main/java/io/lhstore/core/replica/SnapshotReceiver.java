@@ -66,7 +66,7 @@ final class SnapshotReceiver {
                 .build();
         // Waiting for the rows, and not only the log, keeps a transfer from outrunning a slow disk.
         context.rows.afterWritten(() -> context.outbox.send(from, ack));
-        context.rows.hurry();
+        context.rows.writeSoon();
     }
 
     /** Gives up installs whose sender fell silent, or that a restart cut short. */

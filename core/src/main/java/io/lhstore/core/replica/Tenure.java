@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 
 /**
  * An unbroken stretch of leading, over one key range. A new term, a hand-over or a split ends it, and then none of its
@@ -59,8 +60,8 @@ public final class Tenure {
         replica.wake();
     }
 
-    public <T> void read(Function<Rows, T> read, Consumer<T> done) {
-        context.rows.read(read, whileLasting(done));
+    public <T> void read(Function<Rows, T> read, ToLongFunction<T> bytes, Consumer<T> done) {
+        context.rows.read(read, bytes, whileLasting(done));
     }
 
     public void afterWritten(Runnable action) {

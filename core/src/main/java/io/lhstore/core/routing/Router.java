@@ -258,6 +258,6 @@ public final class Router {
                 call.reply(Code.RETRY, "the replica changed during the scan");
             }
         }));
-        context.rows.hurry();
+        context.rows.writeSoon();
     }
 }

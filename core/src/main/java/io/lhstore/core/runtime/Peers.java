@@ -9,7 +9,8 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 /** What this node has lately seen of the others. All of it is a hint. */
 public final class Peers {
     private static final long MEMORY_MILLIS = 3000;
-    private static final long STRAIN_MILLIS = 300;
+    /** How long a flag of a frame counts for, unless a later frame repeats it. */
+    private static final long FLAG_MILLIS = 300;
 
     private final Int2LongMap heardAt = new Int2LongOpenHashMap();
     private final Int2LongMap suspectUntil = new Int2LongOpenHashMap();
@@ -30,10 +31,10 @@ public final class Peers {
     public void heard(Frame frame, long now) {
         int node = frame.getFrom();
         if (frame.getHurried()) {
-            hurriedUntil = now + STRAIN_MILLIS;
+            hurriedUntil = now + FLAG_MILLIS;
         }
         if (frame.getStrained()) {
-            strainedUntil.put(node, now + STRAIN_MILLIS);
+            strainedUntil.put(node, now + FLAG_MILLIS);
         }
         heardAt.put(node, now);
         suspectUntil.remove(node);

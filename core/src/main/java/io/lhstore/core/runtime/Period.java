@@ -20,7 +20,7 @@ public final class Period {
         return true;
     }
 
-    public void hurry() {
+    public void makeDue() {
         next = 0;
     }
 }

@@ -7,10 +7,9 @@ import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.protocol.Range;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.ToLongFunction;
 
 /**
  * Batches the node's use of its rows. Changes are written a tick's worth at a time, and only after the log records
@@ -30,7 +29,7 @@ public final class SharedRows {
     private List<Runnable> afterChanges = new ArrayList<>();
     private long changeBytes;
     private long writingBytes;
-    private boolean hurried;
+    private boolean awaited;
 
     /** Each does its read, and returns what to do with the result on the node's thread. */
     private List<Function<Rows, Fetched>> reads = new ArrayList<>();
@@ -45,8 +44,7 @@ public final class SharedRows {
         changes.add(change);
         changeBytes += ROW_OVERHEAD_BYTES;
         if (change instanceof RowChange.Version version) {
-            changeBytes += version.key().size()
-                    + (version.value() == null ? 0 : version.value().size());
+            changeBytes += version.bytes();
         }
     }
 
@@ -56,14 +54,15 @@ public final class SharedRows {
     }
 
     /** Somebody waits: don't gather for longer than this pass of the loop. */
-    public void hurry() {
-        hurried = true;
+    public void writeSoon() {
+        awaited = true;
     }
 
-    public <T> void read(Function<Rows, T> read, Consumer<T> done) {
+    /** @param bytes the memory that a result holds */
+    public <T> void read(Function<Rows, T> read, ToLongFunction<T> bytes, Consumer<T> done) {
         enqueue(rows -> {
             T result = read.apply(rows);
-            return new Fetched(() -> done.accept(result), valueBytes(result));
+            return new Fetched(() -> done.accept(result), bytes.applyAsLong(result));
         });
     }
 
@@ -99,7 +98,7 @@ public final class SharedRows {
     }
 
     public void flush() {
-        if (hurried || changeBytes >= batchBytes) {
+        if (awaited || changeBytes >= batchBytes) {
             startWrite();
         }
         startReads();
@@ -119,7 +118,7 @@ public final class SharedRows {
     }
 
     private void startWrite() {
-        hurried = false;
+        awaited = false;
         if (changes.isEmpty() && afterChanges.isEmpty()) {
             return;
         }
@@ -167,17 +166,6 @@ public final class SharedRows {
             fetched.add(batch.get(fetched.size()).apply(environment.rows()));
         }
         return fetched;
-    }
-
-    private static long valueBytes(@Nullable Object result) {
-        return switch (result) {
-            case RowChange.Version version ->
-                version.value() == null ? 0 : version.value().size();
-            case Optional<?> found -> valueBytes(found.orElse(null));
-            case Rows.Page page ->
-                page.versions().stream().mapToLong(SharedRows::valueBytes).sum();
-            case null, default -> 0;
-        };
     }
 
     private record Fetched(Runnable done, long bytes) {}

@@ -93,10 +93,10 @@ final class Cells {
         return Math.max(inherited, recentWrites.bound(key)) >= start;
     }
 
-    /** Reads the rows for a writer. When {@code done} runs, the cell has all that the read may have missed. */
+    /** Reads a small fact from the rows for a writer. When {@code done} runs, the cell has all that the read may have missed. */
     <T> void readPinned(Cell cell, Function<Rows, T> read, Consumer<T> done) {
         cell.pins++;
-        tenure.read(read, result -> {
+        tenure.read(read, _ -> 0, result -> {
             done.accept(result);
             cell.pins--;
             tidy(cell);

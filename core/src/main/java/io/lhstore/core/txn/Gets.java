@@ -57,6 +57,7 @@ final class Gets {
         long snapshot = call.request().getTimestamp();
         tenure.read(
                 rows -> Optional.ofNullable(rows.read(key, snapshot)),
+                version -> version.map(Version::bytes).orElse(0L),
                 version -> reply(call, version.map(Version::value).orElse(null), contended));
     }
 

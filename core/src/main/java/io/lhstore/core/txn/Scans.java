@@ -50,7 +50,7 @@ public final class Scans {
             }
         });
         if (prefix.size() > Keys.POSITION_BYTES) {
-            context.rows.read(scan, done);
+            context.rows.read(scan, Rows.Page::bytes, done);
         } else {
             context.rows.inBulk(scan, done);
         }
@@ -79,7 +79,7 @@ public final class Scans {
         Runnable settled = () -> {
             if (--waiting[0] == 0) {
                 tenure.afterWritten(() -> read(call));
-                context.rows.hurry();
+                context.rows.writeSoon();
             }
         };
         for (Cell cell : unsettled) {
