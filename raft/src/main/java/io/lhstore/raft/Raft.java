@@ -24,21 +24,19 @@ public final class Raft {
     private final Tuning tuning;
     private final RandomGenerator random;
     private final RaftLog log;
+    private final Follower follower;
+    private final Elections elections;
 
     private long term;
     private int vote;
     private long commit;
     private long applied;
-    private long settled;
     private boolean hollow;
 
     private long boot;
     private boolean proven;
 
     private int leaderId;
-    private long leaderHeardAt;
-    private long campaignAt;
-    private @Nullable Candidate candidate;
     private @Nullable Leader leading;
 
     /** Starts as an unproven follower. The default state is that of a replica that has seen nothing. */
@@ -54,10 +52,12 @@ public final class Raft {
         vote = state.getVote();
         log = new RaftLog(state.getBase());
         state.getEntriesList().forEach(log::append);
+        follower = new Follower(this, log, host);
+        elections = new Elections(this, log, host, tuning, random);
         commit = log.base();
         applied = commit;
         boot = random.nextLong();
-        postponeCampaign();
+        elections.postpone();
     }
 
     public long term() {
@@ -184,9 +184,9 @@ public final class Raft {
         hollow = false;
         // The snapshot may have skipped this boot's marker, and a leader appends only one for each boot.
         boot = random.nextLong();
-        postponeCampaign();
+        elections.postpone();
         if (leaderId != 0) {
-            acknowledge(leaderId, applied, 0);
+            follower.acknowledge(leaderId, applied, 0);
         }
     }
 
@@ -199,10 +199,8 @@ public final class Raft {
         if (leading != null) {
             throw new IllegalStateException("two leaders in term " + term + " of group " + group);
         }
-        candidate = null;
         leaderId = from;
-        leaderHeardAt = host.now();
-        postponeCampaign();
+        elections.heardLeader();
         return true;
     }
 
@@ -210,11 +208,11 @@ public final class Raft {
     public void tick() {
         if (leading != null && !leading.tick()) {
             becomeFollower();
-        } else if (leading == null && host.now() >= campaignAt) {
+        } else if (leading == null && elections.isDue()) {
             leaderId = 0;
-            campaign(true);
+            elections.campaign(true);
         }
-        log.dropThrough(Math.min(applied, leading != null ? leading.settled() : settled));
+        log.dropThrough(Math.min(applied, leading != null ? leading.settled() : follower.settled()));
     }
 
     /** Logs and sends what was proposed since the last call. */
@@ -226,22 +224,22 @@ public final class Raft {
 
     /** Starts a pre-vote at the next tick, ahead of the other replicas. */
     public void campaignSoon() {
-        campaignAt = host.now();
+        elections.makeDue();
     }
 
     /** Campaigns at once, without a pre-vote: for a group that is known to have no leader. */
     public void takeOver() {
-        campaign(false);
+        elections.campaign(false);
     }
 
     public void receive(int from, RaftMessage message) {
         Kind kind = message.getKind();
         if (kind == Kind.PRE_VOTE) {
-            answerPreVote(from, message);
+            elections.answerPreVote(from, message);
             return;
         }
         if (kind == Kind.PRE_VOTED) {
-            countVote(from, message, true);
+            elections.countVote(from, message, true);
             return;
         }
         if (message.getTerm() < term) {
@@ -252,16 +250,10 @@ public final class Raft {
         }
         adopt(message.getTerm());
         switch (kind) {
-            case APPEND -> append(from, message);
-            case CONFIRM ->
-                host.send(
-                        from,
-                        message(Kind.CONFIRMED)
-                                .setRound(message.getRound())
-                                .setProven(proven)
-                                .build());
-            case VOTE -> answerVote(from, message);
-            case VOTED -> countVote(from, message, false);
+            case APPEND -> follower.append(from, message);
+            case CONFIRM -> follower.confirm(from, message);
+            case VOTE -> elections.answerVote(from, message);
+            case VOTED -> elections.countVote(from, message, false);
             case TAKE_OVER -> takeOver();
             case APPENDED, REFUSED, NEED_SNAPSHOT, CONFIRMED -> {
                 if (leading != null) {
@@ -272,143 +264,32 @@ public final class Raft {
         }
     }
 
-    private void append(int from, RaftMessage message) {
-        hearLeader(from, message.getTerm());
-        long previous = message.getIndex();
-        if (hollow) {
-            sendAfterSync(from, message(Kind.NEED_SNAPSHOT).setCommit(commit).setProven(proven));
-            return;
+    private void adopt(long newerTerm) {
+        if (newerTerm > term) {
+            enterTerm(newerTerm, 0);
         }
-        if (previous > commit && !log.has(previous, message.getLogTerm())) {
-            long agreed = previous > log.last() ? log.last() : commit;
-            sendAfterSync(
-                    from,
-                    message(Kind.REFUSED).setIndex(previous).setCommit(agreed).setProven(proven));
-            return;
-        }
-        List<LogEntry> entries = message.getEntriesList();
-        int known = (int) Math.clamp(commit - previous, 0, entries.size());
-        while (known < entries.size()
-                && log.has(previous + known + 1, entries.get(known).getTerm())) {
-            known++;
-        }
-        if (known < entries.size()) {
-            List<LogEntry> fresh = entries.subList(known, entries.size());
-            log.replaceFrom(previous + known + 1, fresh);
-            host.logEntries(previous + known + 1, fresh);
-        }
-        // Only what this append has matched may count as committed: the rest of the log could be from any term.
-        long matched = Math.max(commit, previous + entries.size());
-        commitThrough(Math.min(matched, message.getCommit()));
-        settled = message.getSettled();
-        acknowledge(from, matched, commit > message.getCommit() ? commit : 0);
     }
 
-    private void acknowledge(int leader, long index, long newerCommit) {
-        sendAfterSync(
-                leader,
-                message(Kind.APPENDED)
-                        .setIndex(index)
-                        .setCommit(newerCommit)
-                        .setBoot(proven ? 0 : boot)
-                        .setProven(proven));
-    }
-
-    private void answerPreVote(int from, RaftMessage message) {
-        boolean hasLeader =
-                leading != null || (leaderId != 0 && host.now() - leaderHeardAt < tuning.electionMillis() / 2);
-        if (hasLeader) {
-            return;
-        }
-        if (message.getTerm() <= term) {
-            host.send(from, message(Kind.NEWER_TERM).build());
-        } else if (isAsCurrent(message)) {
-            host.send(from, grant(Kind.PRE_VOTED, message).build());
-        }
+    void enterTerm(long newerTerm, int votedFor) {
+        becomeFollower();
+        term = newerTerm;
+        vote = votedFor;
+        host.logVote(term, vote);
     }
 
     /** Never twice in a term, even for the same candidate: it may have come back from an old disk. */
-    private void answerVote(int from, RaftMessage message) {
-        if (vote == 0 && isAsCurrent(message)) {
-            vote = from;
-            host.logVote(term, vote);
-            postponeCampaign();
-            sendAfterSync(from, grant(Kind.VOTED, message));
+    boolean voteFor(int candidate) {
+        if (vote != 0) {
+            return false;
         }
+        vote = candidate;
+        host.logVote(term, vote);
+        return true;
     }
 
-    private RaftMessage.Builder grant(Kind kind, RaftMessage request) {
-        return message(kind)
-                .setTerm(request.getTerm())
-                .setBoot(request.getBoot())
-                .setProven(proven);
-    }
-
-    private boolean isAsCurrent(RaftMessage request) {
-        long lastTerm = log.term(log.last());
-        return request.getLogTerm() > lastTerm
-                || (request.getLogTerm() == lastTerm && request.getIndex() >= log.last());
-    }
-
-    private void campaign(boolean preVote) {
-        if (hollow || !host.fitToLead()) {
-            return;
-        }
-        if (!preVote) {
-            becomeFollower();
-            term++;
-            vote = self;
-            host.logVote(term, vote);
-        }
-        Candidate campaign = new Candidate(preVote, preVote ? term + 1 : term, log.configuration());
-        candidate = campaign;
-        RaftMessage request = message(preVote ? Kind.PRE_VOTE : Kind.VOTE)
-                .setTerm(campaign.term)
-                .setIndex(log.last())
-                .setLogTerm(log.term(log.last()))
-                .setBoot(boot)
-                .build();
-        RaftMessage ownVote = grant(Kind.VOTED, request).build();
-        postponeCampaign();
-        host.afterSync(() -> {
-            if (candidate == campaign) {
-                // A pre-vote disturbs nobody and needs no disk, so it is repeated sooner.
-                long wait = preVote ? tuning.heartbeatMillis() : tuning.electionMillis() / 3;
-                campaignAt = host.now() + wait + random.nextLong(2 * wait + 1);
-                for (int voter : log.configuration().getVotersList()) {
-                    if (voter != self) {
-                        host.send(voter, request);
-                    }
-                }
-                countVote(self, ownVote, preVote);
-            }
-        });
-    }
-
-    private void countVote(int from, RaftMessage message, boolean preVote) {
-        if (candidate == null
-                || candidate.preVote != preVote
-                || candidate.term != message.getTerm()
-                || message.getBoot() != boot
-                || !candidate.wonWith(from, message.getProven())) {
-            return;
-        }
-        candidate = null;
-        if (preVote) {
-            campaign(false);
-        } else {
-            leaderId = self;
-            leading = new Leader(this, log, host);
-        }
-    }
-
-    private void adopt(long newerTerm) {
-        if (newerTerm > term) {
-            becomeFollower();
-            term = newerTerm;
-            vote = 0;
-            host.logVote(term, vote);
-        }
+    void becomeLeader() {
+        leaderId = self;
+        leading = new Leader(this, log, host);
     }
 
     private void becomeFollower() {
@@ -416,23 +297,23 @@ public final class Raft {
             // The durable log must not fall behind the one in memory, which later votes and appends go by.
             leading.flush();
             leading = null;
-            postponeCampaign();
+            elections.postpone();
         }
-        candidate = null;
+        elections.withdraw();
         leaderId = 0;
     }
 
-    private void postponeCampaign() {
-        campaignAt = host.now() + tuning.electionMillis() + random.nextLong(tuning.electionMillis() / 2 + 1);
-    }
-
-    private void sendAfterSync(int node, RaftMessage.Builder builder) {
+    void sendAfterSync(int node, RaftMessage.Builder builder) {
         RaftMessage message = builder.build();
         host.afterSync(() -> host.send(node, message));
     }
 
     RaftMessage.Builder message(Kind kind) {
         return RaftMessage.newBuilder().setGroup(group).setKind(kind).setTerm(term);
+    }
+
+    boolean isHollow() {
+        return hollow;
     }
 
     int self() {

@@ -1,0 +1,130 @@
+package io.lhstore.raft;
+
+import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.protocol.wire.RaftMessage.Kind;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A replica's part in choosing leaders: when it campaigns, how it does, and whom it votes for. */
+final class Elections {
+    private final Raft raft;
+    private final RaftLog log;
+    private final Host host;
+    private final Tuning tuning;
+    private final RandomGenerator random;
+
+    private long leaderHeardAt;
+    private long campaignAt;
+    private @Nullable Candidate candidate;
+
+    Elections(Raft raft, RaftLog log, Host host, Tuning tuning, RandomGenerator random) {
+        this.raft = raft;
+        this.log = log;
+        this.host = host;
+        this.tuning = tuning;
+        this.random = random;
+    }
+
+    boolean isDue() {
+        return host.now() >= campaignAt;
+    }
+
+    void makeDue() {
+        campaignAt = host.now();
+    }
+
+    void postpone() {
+        campaignAt = host.now() + tuning.electionMillis() + random.nextLong(tuning.electionMillis() / 2 + 1);
+    }
+
+    void withdraw() {
+        candidate = null;
+    }
+
+    void heardLeader() {
+        withdraw();
+        leaderHeardAt = host.now();
+        postpone();
+    }
+
+    void campaign(boolean preVote) {
+        if (raft.isHollow() || !host.fitToLead()) {
+            return;
+        }
+        if (!preVote) {
+            raft.enterTerm(raft.term() + 1, raft.self());
+        }
+        Candidate campaign = new Candidate(preVote, preVote ? raft.term() + 1 : raft.term(), log.configuration());
+        candidate = campaign;
+        RaftMessage request = raft.message(preVote ? Kind.PRE_VOTE : Kind.VOTE)
+                .setTerm(campaign.term)
+                .setIndex(log.last())
+                .setLogTerm(log.term(log.last()))
+                .setBoot(raft.boot())
+                .build();
+        RaftMessage ownVote = grant(Kind.VOTED, request).build();
+        postpone();
+        host.afterSync(() -> {
+            if (candidate == campaign) {
+                // A pre-vote disturbs nobody and needs no disk, so it is repeated sooner.
+                long wait = preVote ? tuning.heartbeatMillis() : tuning.electionMillis() / 3;
+                campaignAt = host.now() + wait + random.nextLong(2 * wait + 1);
+                for (int voter : log.configuration().getVotersList()) {
+                    if (voter != raft.self()) {
+                        host.send(voter, request);
+                    }
+                }
+                countVote(raft.self(), ownVote, preVote);
+            }
+        });
+    }
+
+    void countVote(int from, RaftMessage message, boolean preVote) {
+        if (candidate == null
+                || candidate.preVote != preVote
+                || candidate.term != message.getTerm()
+                || message.getBoot() != raft.boot()
+                || !candidate.wonWith(from, message.getProven())) {
+            return;
+        }
+        candidate = null;
+        if (preVote) {
+            campaign(false);
+        } else {
+            raft.becomeLeader();
+        }
+    }
+
+    void answerPreVote(int from, RaftMessage message) {
+        boolean hasLeader = raft.leading() != null
+                || (raft.leaderId() != 0 && host.now() - leaderHeardAt < tuning.electionMillis() / 2);
+        if (hasLeader) {
+            return;
+        }
+        if (message.getTerm() <= raft.term()) {
+            host.send(from, raft.message(Kind.NEWER_TERM).build());
+        } else if (isAsCurrent(message)) {
+            host.send(from, grant(Kind.PRE_VOTED, message).build());
+        }
+    }
+
+    void answerVote(int from, RaftMessage message) {
+        if (isAsCurrent(message) && raft.voteFor(from)) {
+            postpone();
+            raft.sendAfterSync(from, grant(Kind.VOTED, message));
+        }
+    }
+
+    private RaftMessage.Builder grant(Kind kind, RaftMessage request) {
+        return raft.message(kind)
+                .setTerm(request.getTerm())
+                .setBoot(request.getBoot())
+                .setProven(raft.isProven());
+    }
+
+    private boolean isAsCurrent(RaftMessage request) {
+        long lastTerm = log.term(log.last());
+        return request.getLogTerm() > lastTerm
+                || (request.getLogTerm() == lastTerm && request.getIndex() >= log.last());
+    }
+}

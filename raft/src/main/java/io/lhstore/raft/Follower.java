@@ -1,0 +1,71 @@
+package io.lhstore.raft;
+
+import io.lhstore.protocol.wire.LogEntry;
+import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.protocol.wire.RaftMessage.Kind;
+import java.util.List;
+
+/** What a replica does for this term's leader: takes its entries, and confirms its rounds. */
+final class Follower {
+    private final Raft raft;
+    private final RaftLog log;
+    private final Host host;
+    private long settled;
+
+    Follower(Raft raft, RaftLog log, Host host) {
+        this.raft = raft;
+        this.log = log;
+        this.host = host;
+    }
+
+    /** By the last leader's word, no replica needs the entries up to here. */
+    long settled() {
+        return settled;
+    }
+
+    void confirm(int leader, RaftMessage message) {
+        host.send(leader, answer(Kind.CONFIRMED).setRound(message.getRound()).build());
+    }
+
+    void append(int leader, RaftMessage message) {
+        raft.hearLeader(leader, message.getTerm());
+        long previous = message.getIndex();
+        long commit = raft.commit();
+        if (raft.isHollow()) {
+            raft.sendAfterSync(leader, answer(Kind.NEED_SNAPSHOT).setCommit(commit));
+        } else if (previous > commit && !log.has(previous, message.getLogTerm())) {
+            long agreed = previous > log.last() ? log.last() : commit;
+            raft.sendAfterSync(leader, answer(Kind.REFUSED).setIndex(previous).setCommit(agreed));
+        } else {
+            store(previous, message.getEntriesList());
+            // Only what this append has matched may count as committed: the rest of the log could be from any term.
+            long matched = Math.max(commit, previous + message.getEntriesCount());
+            raft.commitThrough(Math.min(matched, message.getCommit()));
+            settled = message.getSettled();
+            acknowledge(leader, matched, commit > message.getCommit() ? commit : 0);
+        }
+    }
+
+    void acknowledge(int leader, long index, long newerCommit) {
+        RaftMessage.Builder appended =
+                answer(Kind.APPENDED).setIndex(index).setCommit(newerCommit).setBoot(raft.isProven() ? 0 : raft.boot());
+        raft.sendAfterSync(leader, appended);
+    }
+
+    private void store(long previous, List<LogEntry> entries) {
+        int known = (int) Math.clamp(raft.commit() - previous, 0, entries.size());
+        while (known < entries.size()
+                && log.has(previous + known + 1, entries.get(known).getTerm())) {
+            known++;
+        }
+        if (known < entries.size()) {
+            List<LogEntry> fresh = entries.subList(known, entries.size());
+            log.replaceFrom(previous + known + 1, fresh);
+            host.logEntries(previous + known + 1, fresh);
+        }
+    }
+
+    private RaftMessage.Builder answer(Kind kind) {
+        return raft.message(kind).setProven(raft.isProven());
+    }
+}
