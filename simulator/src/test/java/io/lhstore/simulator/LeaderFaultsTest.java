@@ -89,6 +89,42 @@ class LeaderFaultsTest extends Script {
     }
 
     @Test
+    void historyIsKeptForTheTimeThatPassesThroughClockJumpsAndFailovers() {
+        retentionMillis = 60_000;
+        start(3, 1);
+        put("k/", "old");
+        long snapshot = timestamp();
+        put("k/", "new");
+        for (int jumps = 0; jumps < 2; jumps++) {
+            Host oracle = leader(Groups.ORACLE);
+            oracle.clock().shiftWall(10 * 3_600_000);
+            seconds(2);
+            oracle.crash();
+            timestamp();
+            oracle.start();
+            seconds(23);
+            assertThat(send(getAt("k/", snapshot)).getValue().toStringUtf8()).isEqualTo("old");
+        }
+
+        seconds(40);
+        assertThat(send(getAt("k/", snapshot)).getCode()).isEqualTo(Code.TOO_OLD);
+    }
+
+    @Test
+    void anOpenSnapshotOutlastsAJumpOfMoreThanItsLimit() {
+        retentionMillis = 1000;
+        start(3, 1);
+        put("k/", "old");
+        Client holder = client();
+        Recorded txn = begin(holder);
+        put("k/", "new");
+        leader(Groups.ORACLE).clock().shiftWall(10 * 3_600_000);
+        seconds(30);
+
+        assertThat(await(on(holder, () -> txn.get(List.of("k/"))))).containsEntry("k/", "old");
+    }
+
+    @Test
     void anEmptyOracleServesNothingForExistingData() {
         controlNodes = 3;
         start(3, 1);

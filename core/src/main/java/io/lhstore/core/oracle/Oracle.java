@@ -7,31 +7,35 @@ import io.lhstore.core.replica.Service;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Messages;
 import io.lhstore.protocol.wire.Ceiling;
+import java.util.List;
 
 /** The oracle's replicated state: a ceiling above every timestamp that any leader has issued. */
 public final class Oracle implements Machine {
-    private long ceiling;
+    private Ceiling ceiling;
 
     public Oracle(ByteString state) {
         ceiling = decode(state);
     }
 
-    static ByteString encode(long ceiling) {
-        return Ceiling.newBuilder().setTimestamp(ceiling).build().toByteString();
+    long ceiling() {
+        return ceiling.getTimestamp();
     }
 
-    long ceiling() {
-        return ceiling;
+    List<Ceiling.Skip> skips() {
+        return ceiling.getSkipsList();
     }
 
     @Override
     public void apply(ByteString command, Replica replica) {
-        ceiling = Math.max(ceiling, decode(command));
+        Ceiling proposed = decode(command);
+        if (proposed.getTimestamp() > ceiling()) {
+            ceiling = proposed;
+        }
     }
 
     @Override
     public ByteString save() {
-        return encode(ceiling);
+        return ceiling.toByteString();
     }
 
     @Override
@@ -39,7 +43,7 @@ public final class Oracle implements Machine {
         return new OracleService(this, tenure);
     }
 
-    private static long decode(ByteString bytes) {
-        return Messages.parse(Ceiling.parser(), bytes).getTimestamp();
+    private static Ceiling decode(ByteString bytes) {
+        return Messages.parse(Ceiling.parser(), bytes);
     }
 }

@@ -9,6 +9,7 @@ import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.wire.Ceiling;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayDeque;
@@ -26,13 +27,12 @@ public final class OracleService implements Service {
     private final Tenure tenure;
     private final Context context;
     private final long lead;
+    private final Skips skips;
     private final long servingSince;
     private final Queue<Call> confirmed = new ArrayDeque<>();
     private long next;
     private long proposedCeiling;
     private long tickedAt;
-    private long beforeJump;
-    private long jumpedAt;
 
     /** The oldest snapshots reported open in this period, and in the one before. */
     private long held = Long.MAX_VALUE;
@@ -46,6 +46,7 @@ public final class OracleService implements Service {
         context = tenure.context();
         lead = Timestamps.ofMillis(context.settings.get(Setting.CEILING_MILLIS));
         holdPeriod = new Period(context.clock, Limits.SNAPSHOT_HOLD_MILLIS);
+        skips = new Skips(oracle.skips());
         servingSince = context.now();
         tickedAt = servingSince;
         next = Math.max(1, oracle.ceiling());
@@ -60,12 +61,10 @@ public final class OracleService implements Service {
         }
         // The next leader starts at the applied ceiling, which must not be too old already.
         long newest = Math.min(next, oracle.ceiling());
-        if (isAfterJump()) {
-            newest = Math.min(newest, beforeJump + Timestamps.ofMillis(context.now() - jumpedAt));
-        }
-        long longestHold = newest - Timestamps.ofMillis(context.settings.get(Setting.SNAPSHOT_LIMIT_MILLIS));
+        long longestHold =
+                skips.before(newest, Timestamps.ofMillis(context.settings.get(Setting.SNAPSHOT_LIMIT_MILLIS)));
         long hold = Math.max(Math.min(held, heldBefore), longestHold);
-        return Math.max(0, Math.min(newest - Timestamps.ofMillis(retention), hold));
+        return Math.max(0, Math.min(skips.before(newest, Timestamps.ofMillis(retention)), hold));
     }
 
     @Override
@@ -84,7 +83,9 @@ public final class OracleService implements Service {
     public void tick() {
         // Ahead of the wall clock, time goes on a little slowly: retention still passes, and the two meet again.
         next += Timestamps.ofMillis(context.now() - tickedAt) / 8 * 7;
-        followWallClock();
+        if (context.clock.wall() < YEAR_2100_MILLIS) {
+            advanceTo(Timestamps.ofMillis(context.clock.wall()));
+        }
         tickedAt = context.now();
         if (holdPeriod.isDue()) {
             heldBefore = held;
@@ -93,26 +94,18 @@ public final class OracleService implements Service {
         issue();
     }
 
-    private void followWallClock() {
-        long wall = context.clock.wall() < YEAR_2100_MILLIS ? Timestamps.ofMillis(context.clock.wall()) : 0;
-        if (wall > next + lead && !isAfterJump() && oracle.ceiling() > 0) {
-            beforeJump = next;
-            jumpedAt = context.now();
+    private void advanceTo(long timestamp) {
+        if (timestamp > next + lead && next > 1) {
+            skips.add(next, timestamp);
         }
-        next = Math.max(next, wall);
-    }
-
-    /** History is kept for a time that passes, and not for one that a clock skips. */
-    private boolean isAfterJump() {
-        return beforeJump != 0
-                && context.now() - jumpedAt <= context.layout.parameters().getRetentionMillis();
+        next = Math.max(next, timestamp);
     }
 
     private void issue() {
         while (!confirmed.isEmpty()) {
             Request request = confirmed.element().request();
             int count = Math.max(1, request.getTimestamps().getCount());
-            next = Math.max(next, request.getAdmin().getAdvanceOracle() + 1);
+            advanceTo(request.getAdmin().getAdvanceOracle() + 1);
             if (next + count > oracle.ceiling()) {
                 break;
             }
@@ -123,7 +116,11 @@ public final class OracleService implements Service {
         }
         if (next + lead / 2 > proposedCeiling) {
             proposedCeiling = next + lead;
-            tenure.propose(Oracle.encode(proposedCeiling), this::issue);
+            Ceiling ceiling = Ceiling.newBuilder()
+                    .setTimestamp(proposedCeiling)
+                    .addAllSkips(skips.above(context.layout.safePoint()))
+                    .build();
+            tenure.propose(ceiling.toByteString(), this::issue);
         }
     }
 }
