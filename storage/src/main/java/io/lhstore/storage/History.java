@@ -106,7 +106,7 @@ final class History implements AutoCloseable {
         return null;
     }
 
-    /** A lost file is found at the start, unless it was retired: then the safe point soon makes it needless. */
+    /** A bug, and no damage: a lost file is found at the start. */
     static IllegalStateException lostValue() {
         return new IllegalStateException("The rows point to a value whose file was freed");
     }

@@ -11,14 +11,16 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
-/** RocksDB's shared library, and the one function of it that only its C interface offers. */
+/** RocksDB's shared library, and the functions of it that only its C interface offers. */
 final class NativeLibrary {
     private static final long UNPACKED_BYTES = 21 << 20;
 
@@ -57,16 +59,42 @@ final class NativeLibrary {
                     arena.allocateFrom(JAVA_BYTE, timestamp),
                     (long) timestamp.length,
                     error);
-            MemorySegment text = error.get(ADDRESS, 0);
-            if (text.equals(MemorySegment.NULL)) {
-                return null;
-            }
-            String message = text.reinterpret(Long.MAX_VALUE).getString(0);
-            Functions.FREE.invokeExact(text);
-            return message;
+            return take(error.get(ADDRESS, 0));
         } catch (Throwable e) {
             throw new IllegalStateException("Cannot call RocksDB", e);
         }
+    }
+
+    /** {@code full_history_ts_low}, or 0 if it was never raised. */
+    static long historyFloor(RocksDB db, ColumnFamilyHandle family) throws RocksDBException {
+        String message;
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment length = arena.allocate(JAVA_LONG);
+            MemorySegment error = arena.allocate(ADDRESS);
+            MemorySegment stamp = (MemorySegment) Functions.FLOOR.invokeExact(
+                    wrapper(arena, db.getNativeHandle()), wrapper(arena, family.getNativeHandle()), length, error);
+            message = take(error.get(ADDRESS, 0));
+            if (message == null) {
+                long floor = length.get(JAVA_LONG, 0) == 0
+                        ? 0
+                        : stamp.reinterpret(Long.BYTES).get(JAVA_LONG.withOrder(ByteOrder.LITTLE_ENDIAN), 0);
+                Functions.FREE.invokeExact(stamp);
+                return floor;
+            }
+        } catch (Throwable e) {
+            throw new IllegalStateException("Cannot call RocksDB", e);
+        }
+        throw new RocksDBException(message);
+    }
+
+    /** Frees a string that RocksDB returned. */
+    private static @Nullable String take(MemorySegment text) throws Throwable {
+        if (text.equals(MemorySegment.NULL)) {
+            return null;
+        }
+        String message = text.reinterpret(Long.MAX_VALUE).getString(0);
+        Functions.FREE.invokeExact(text);
+        return message;
     }
 
     /** A handle of the C interface is a struct that starts with the pointer that a Java object holds. */
@@ -79,6 +107,8 @@ final class NativeLibrary {
         static final MethodHandle RAISE = find(
                 "rocksdb_increase_full_history_ts_low",
                 FunctionDescriptor.ofVoid(ADDRESS, ADDRESS, ADDRESS, JAVA_LONG, ADDRESS));
+        static final MethodHandle FLOOR = find(
+                "rocksdb_get_full_history_ts_low", FunctionDescriptor.of(ADDRESS, ADDRESS, ADDRESS, ADDRESS, ADDRESS));
         static final MethodHandle FREE = find("rocksdb_free", FunctionDescriptor.ofVoid(ADDRESS));
 
         private static MethodHandle find(String name, FunctionDescriptor descriptor) {

@@ -49,8 +49,9 @@ final class RocksRows implements Rows, AutoCloseable {
                 UnsafeByteOperations.unsafeWrap(State.CHECKPOINT.read(database).array());
         Clears clears = new Clears(State.CLEARS.read(database));
         sample = new SizeSample(State.SAMPLE.read(database));
+        long floor = NativeLibrary.historyFloor(database.rocks, database.versions);
         try {
-            values = new ValueLog(folder.resolve(VALUES), State.VALUES.read(database), disk);
+            values = new ValueLog(folder.resolve(VALUES), State.VALUES.read(database), floor, disk);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

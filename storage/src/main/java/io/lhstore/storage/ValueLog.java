@@ -57,14 +57,15 @@ final class ValueLog implements AutoCloseable {
     private int lastNamedId;
     private @Nullable IOException syncFailure;
 
-    ValueLog(Path folder, ByteBuffer saved, Disk disk) throws IOException {
+    /** Only a file that was retired below the floor may have been freed since the list was saved. */
+    ValueLog(Path folder, ByteBuffer saved, long floor, Disk disk) throws IOException {
         this.folder = folder;
         this.disk = disk;
 
         try {
             lastId = saved.hasRemaining() ? saved.getInt() : 0;
             while (saved.hasRemaining()) {
-                open(saved.getInt(), saved.getInt(), saved.getLong());
+                open(saved.getInt(), saved.getInt(), saved.getLong(), floor);
             }
             Set<Path> listed = files.keySet().stream().map(this::path).collect(Collectors.toSet());
             for (Path file : Disk.list(folder)) {
@@ -79,13 +80,13 @@ final class ValueLog implements AutoCloseable {
         }
     }
 
-    private void open(int id, int length, long retiredAt) throws IOException {
+    private void open(int id, int length, long retiredAt, long floor) throws IOException {
         if (Disk.exists(path(id)) && Files.size(path(id)) >= length) {
             ValueFile file = new ValueFile(id, FileChannel.open(path(id), READ));
             file.length = length;
             file.retiredAt = retiredAt;
             files.put(id, file);
-        } else if (retiredAt == 0) {
+        } else if (retiredAt == 0 || retiredAt >= floor) {
             throw new DamagedException(path(id) + " is missing or cut short", null);
         }
     }

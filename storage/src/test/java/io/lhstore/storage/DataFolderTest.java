@@ -196,6 +196,42 @@ class DataFolderTest {
         assertThatThrownBy(this::checkContents).isInstanceOf(DamagedException.class);
     }
 
+    /** Writes over a value until the cleaner has retired the first file, which the safe point still needs. */
+    private Path retireTheFirstValueFile() throws IOException {
+        Rows rows = folder.reopen(path).rows();
+        for (int i = 1; i <= 400; i++) {
+            rows.write(i, List.of(version(key("row", ""), 10L * i, "v".repeat(10_000))));
+        }
+        rows.flush();
+        rows.collect(5);
+        rows.flush();
+        return files("1\\.values").getFirst();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRetiredValueFileThatIsLostOrCutShortIsDamage(boolean lost) throws IOException {
+        Path retired = retireTheFirstValueFile();
+        assertThat(folder.reopen(path).rows().read(key("row", ""), 11)).isNotNull();
+        folder.close();
+        if (lost) {
+            Files.delete(retired);
+        } else {
+            FaultyDisk.truncate(retired, Files.size(retired) - 1);
+        }
+        assertThatThrownBy(() -> folder.reopen(path)).isInstanceOf(DamagedException.class);
+    }
+
+    @Test
+    void aValueFileThatWasFreedSinceTheLastFlushIsNoDamage() throws IOException {
+        Path retired = retireTheFirstValueFile();
+        folder.reopen(path).rows().collect(1 << 20);
+        folder.close();
+        Files.deleteIfExists(retired);
+        assertThat(folder.reopen(path).rows().read(key("row", ""), 1 << 20))
+                .isEqualTo(version(key("row", ""), 4000, "v".repeat(10_000)));
+    }
+
     /** A link to itself stands for a missing permission, which would not stop root. */
     @ParameterizedTest
     @ValueSource(strings = {".*\\.sst", ".*\\.values", "FORMAT", "log", "rows", "values"})

@@ -26,7 +26,7 @@ class ValueCleanerTest {
         Version version = version(key("row", ""), 10, "v".repeat(4 << 20));
         Disk disk = new Disk(path);
         Database database = new Database(path.resolve("rows"), MEMORY_BYTES, disk, true);
-        try (ValueLog values = new ValueLog(Files.createDirectory(path.resolve("values")), NOTHING_SAVED, disk);
+        try (ValueLog values = new ValueLog(Files.createDirectory(path.resolve("values")), NOTHING_SAVED, 0, disk);
                 Staging staging = new Staging(database, values);
                 NewestCache cache = new NewestCache(0)) {
             Clears clears = new Clears(NOTHING_SAVED);
