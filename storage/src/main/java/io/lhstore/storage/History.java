@@ -2,6 +2,7 @@ package io.lhstore.storage;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.io.Rows.Answer;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -52,11 +53,11 @@ final class History implements AutoCloseable {
         return filter.touch(key) + cache.touch(key);
     }
 
-    /** To be called for each version that is staged. The cleaner will ask for every key that had a large value. */
+    /** To be called for each version that is staged. The cleaner will ask for every key that had a large value, and a new key was often read just before. */
     void written(FlatKey key, ByteBuffer value, boolean isLarge) {
         // In this order, a reader that the filter misled holds a ticket that the cache refuses.
-        filter.add(key);
-        cache.written(key, value, isLarge);
+        boolean isNew = filter.add(key);
+        cache.written(key, value, isLarge || isNew);
     }
 
     /** To be called before anything below the stamp is freed or forgotten. */
@@ -82,6 +83,19 @@ final class History implements AutoCloseable {
             }
         }
         return value.length == 0 ? null : new Stored(key, value);
+    }
+
+    /** Answers only with the newest version, and only if the cache or the filter knows it. */
+    @Nullable
+    Answer readAtOnce(ByteString key, long time) {
+        FlatKey flat = new FlatKey(key);
+        byte[] value = cache.get(flat);
+        if (value == null ? filter.excludes(flat) : value.length == 0) {
+            return new Answer(null);
+        }
+        Stored newest = value == null ? null : new Stored(key, value);
+        Version version = newest == null || newest.commit() >= time ? null : newest.loadAtOnce(values);
+        return version == null ? null : new Answer(version);
     }
 
     boolean hasMarker(ByteString key, long start) throws RocksDBException {

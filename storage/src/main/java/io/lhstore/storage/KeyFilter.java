@@ -32,10 +32,13 @@ final class KeyFilter {
         }
     }
 
-    void add(FlatKey key) {
-        if (!hasBits(key)) {
-            words.accumulateAndGet(wordOf(key), bitsOf(key), (word, bits) -> word | bits);
+    /** Returns whether the key was excluded until now. */
+    boolean add(FlatKey key) {
+        if (hasBits(key)) {
+            return false;
         }
+        words.accumulateAndGet(wordOf(key), bitsOf(key), (word, bits) -> word | bits);
+        return complete;
     }
 
     boolean excludes(FlatKey key) {

@@ -111,6 +111,12 @@ final class RocksRows implements Rows, AutoCloseable {
     }
 
     @Override
+    public @Nullable Answer readAtOnce(ByteString key, long before) {
+        return database.call(() -> Optional.ofNullable(history.readAtOnce(key, before)))
+                .orElse(null);
+    }
+
+    @Override
     public long outcome(ByteString key, long start) {
         return database.call(() -> {
             // No other version of a key commits between a version's start and its commit.

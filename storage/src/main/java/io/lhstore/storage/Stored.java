@@ -64,13 +64,28 @@ final class Stored {
     /** Null if the value is large and its file has been freed since this was looked up. */
     @Nullable
     Version load(ValueLog values) {
-        if (isDeletion()) {
-            return new Version(key, start(), commit(), null);
-        }
-        ByteString value = isLarge()
-                ? values.read(address(), key, bytes.getInt(HEADER_BYTES + Long.BYTES))
-                : UnsafeByteOperations.unsafeWrap(bytes.array(), HEADER_BYTES, bytes.limit() - HEADER_BYTES);
+        return isLarge() ? with(values.read(address(), key, largeBytes())) : inline();
+    }
+
+    /** Null if the value is large and not in memory. */
+    @Nullable
+    Version loadAtOnce(ValueLog values) {
+        return isLarge() ? with(values.readAtOnce(address(), key, largeBytes())) : inline();
+    }
+
+    private int largeBytes() {
+        return bytes.getInt(HEADER_BYTES + Long.BYTES);
+    }
+
+    private @Nullable Version with(@Nullable ByteString value) {
         return value == null ? null : new Version(key, start(), commit(), value);
+    }
+
+    private Version inline() {
+        ByteString value = isDeletion()
+                ? null
+                : UnsafeByteOperations.unsafeWrap(bytes.array(), HEADER_BYTES, bytes.limit() - HEADER_BYTES);
+        return new Version(key, start(), commit(), value);
     }
 
     static int bytesOf(Version version) {

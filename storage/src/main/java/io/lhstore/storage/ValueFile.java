@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -17,15 +18,25 @@ final class ValueFile {
     final int id;
     final FileChannel channel;
 
+    /** For {@link CachedPages}. */
+    final int descriptor;
+
     /** The bytes of records that have been written to the file. A recycled file has stale ones after them. */
     volatile int length;
 
     /** 0, or a stamp from which on no read leads here. */
     volatile long retiredAt;
 
-    ValueFile(int id, FileChannel channel) {
+    ValueFile(int id, Path path, FileChannel channel) {
         this.id = id;
         this.channel = channel;
+        descriptor = CachedPages.open(path);
+    }
+
+    /** To be called once. */
+    void close() throws IOException {
+        CachedPages.close(descriptor);
+        channel.close();
     }
 
     long address(int offset) {

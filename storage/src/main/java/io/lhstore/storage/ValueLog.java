@@ -40,6 +40,7 @@ final class ValueLog implements AutoCloseable {
     private final Path folder;
     private final Disk disk;
     private final Map<Integer, ValueFile> files = new ConcurrentHashMap<>();
+    private final CachedPages cachedPages = new CachedPages();
     private final Deque<Path> spares = new ConcurrentLinkedDeque<>();
     private final Set<ValueFile> unsynced = ConcurrentHashMap.newKeySet();
     private final ExecutorService syncer = Executors.newSingleThreadExecutor(
@@ -82,7 +83,7 @@ final class ValueLog implements AutoCloseable {
 
     private void open(int id, int length, long retiredAt, long floor) throws IOException {
         if (Disk.exists(path(id)) && Files.size(path(id)) >= length) {
-            ValueFile file = new ValueFile(id, FileChannel.open(path(id), READ));
+            ValueFile file = new ValueFile(id, path(id), FileChannel.open(path(id), READ));
             file.length = length;
             file.retiredAt = retiredAt;
             files.put(id, file);
@@ -116,16 +117,31 @@ final class ValueLog implements AutoCloseable {
     /** Null if the file has been freed. */
     @Nullable
     ByteString read(long address, ByteString key, int valueBytes) {
-        ByteBuffer record = readBytes(address, ValueFile.HEADER_BYTES + key.size() + valueBytes);
-        ValueFile.Entry entry = record == null ? null : ValueFile.decode(address, record);
-        if (entry != null && entry.key().equals(key)) {
-            return entry.value();
+        ByteString value = valueIn(readBytes(address, ValueFile.HEADER_BYTES + key.size() + valueBytes), address, key);
+        if (value != null) {
+            return value;
         }
         ValueFile file = fileOf(address);
         if (file != null) {
             throw damaged(file, (int) address);
         }
         return null;
+    }
+
+    /** Null unless the kernel has the value in memory. The buffer is no option: its lock is held during writes. */
+    @Nullable
+    ByteString readAtOnce(long address, ByteString key, int valueBytes) {
+        ValueFile file = fileOf(address);
+        if (file == null || (int) address >= file.length) {
+            return null;
+        }
+        int length = ValueFile.HEADER_BYTES + key.size() + valueBytes;
+        return valueIn(cachedPages.read(file.descriptor, (int) address, length), address, key);
+    }
+
+    private static @Nullable ByteString valueIn(@Nullable ByteBuffer record, long address, ByteString key) {
+        ValueFile.Entry entry = record == null ? null : ValueFile.decode(address, record);
+        return entry != null && entry.key().equals(key) ? entry.value() : null;
     }
 
     private @Nullable ByteBuffer readBytes(long address, int length) {
@@ -207,7 +223,7 @@ final class ValueLog implements AutoCloseable {
         for (ValueFile file : files()) {
             if (file.retiredAt != 0 && file.retiredAt < stamp) {
                 files.remove(file.id);
-                file.channel.close();
+                file.close();
                 spares.add(path(file.id));
             }
         }
@@ -235,7 +251,7 @@ final class ValueLog implements AutoCloseable {
     private ValueFile startFile() {
         int id = ++lastId;
         Path spare = spares.pollLast();
-        ValueFile file = new ValueFile(id, whenThereIsRoom(0, () -> {
+        ValueFile file = new ValueFile(id, path(id), whenThereIsRoom(0, () -> {
             if (spare != null && Files.exists(spare)) {
                 Files.move(spare, path(id));
             }
@@ -295,7 +311,8 @@ final class ValueLog implements AutoCloseable {
         syncer.close();
         try {
             for (ValueFile file : files()) {
-                file.channel.close();
+                files.remove(file.id);
+                file.close();
             }
         } catch (IOException e) {
             throw failure(e);

@@ -3,6 +3,7 @@ package io.lhstore.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
@@ -15,6 +16,8 @@ import io.lhstore.core.io.RowsContract;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Range;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -175,8 +178,10 @@ class RocksRowsTest extends RowsContract {
                 long before = (round + 1) * 1000 + 1;
                 List<Version> listed =
                         rows.scan(key, key, -1, before, 9, 1 << 20).versions();
+                Rows.Answer atOnce = rows.readAtOnce(key, before);
                 Version read = rows.read(key, before);
                 if (safePoint.get() <= before) {
+                    assertThat(atOnce).isIn(null, new Rows.Answer(read));
                     assertThat(listed).containsExactly(read);
                     assertThat(read).isEqualTo(inRound(i, round - round % period.apply(i)));
                 }
@@ -239,6 +244,25 @@ class RocksRowsTest extends RowsContract {
         }
         assertThat(rows.read(KEY, 2500)).isNull();
         assertThat(drain(rows.export(Range.ALL))).hasSizeLessThan(100).endsWith(version(KEY, now, value));
+    }
+
+    @Test
+    void answersAtOnceForAbsentAndNewKeys() {
+        rows.collect(1);
+        assertThat(rows.readAtOnce(KEY, NOW)).isEqualTo(new Rows.Answer(null));
+        write(version(KEY, 10, "small"));
+        assertThat(rows.readAtOnce(KEY, NOW)).isEqualTo(new Rows.Answer(version(KEY, 10, "small")));
+    }
+
+    @Test
+    void answersAtOnceWithALargeValueThatTheKernelHolds() throws IOException {
+        assumeThat(Files.getFileStore(path).type()).isIn("ext4", "xfs");
+        Version version = version(KEY, 20, "large".repeat(500));
+        write(version);
+        rows.flush();
+        assertThat(rows.readAtOnce(KEY, NOW)).isEqualTo(new Rows.Answer(version));
+        write(version(KEY, 30, "v".repeat(1 << 20)));
+        assertThat(rows.readAtOnce(KEY, NOW)).isNull();
     }
 
     @Test

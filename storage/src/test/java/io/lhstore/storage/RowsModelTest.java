@@ -216,6 +216,10 @@ class RowsModelTest {
         rows.outcome(key, tooOld);
         rows.scan(key, key, -1, tooOld, 5, 10_000);
         long time = anyTime();
+        Rows.Answer atOnce = rows.readAtOnce(key, time);
+        if (atOnce != null) {
+            assertThat(unlessDeletion(atOnce.version())).isEqualTo(model.live(key, time));
+        }
         assertThat(unlessDeletion(rows.read(key, time))).isEqualTo(model.live(key, time));
         var next = model.versions.getOrDefault(key, new TreeMap<>()).higherEntry(time);
         if (next != null && next.getValue().start() >= safePoint) {

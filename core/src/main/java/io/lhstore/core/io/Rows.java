@@ -18,6 +18,9 @@ public interface Rows {
     /** From {@link #outcome}. */
     long ROLLED_BACK = -1;
 
+    /** What {@link #read} gives. */
+    record Answer(@Nullable Version version) {}
+
     /** Live versions in key order, and the key to go on from, or null if there is no more. */
     record Page(List<Version> versions, @Nullable ByteString resume) {
         public long bytes() {
@@ -55,6 +58,13 @@ public interface Rows {
     /** The newest version with a commit timestamp below {@code before}, deletions included. */
     @Nullable
     Version read(ByteString key, long before);
+
+    /**
+     * A {@link #read} for the node's own thread: it takes a few microseconds, waits for neither the disk nor a write,
+     * and gives no value of more than a few pages. Null if that is not possible, which it may be for any key.
+     */
+    @Nullable
+    Answer readAtOnce(ByteString key, long before);
 
     /** The commit timestamp of the version with this start, or {@link #ROLLED_BACK}, or {@link #NO_OUTCOME}. */
     long outcome(ByteString key, long start);

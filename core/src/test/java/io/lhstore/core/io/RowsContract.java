@@ -87,6 +87,26 @@ public abstract class RowsContract {
     }
 
     @Test
+    void aReadAtOnceAgreesWithAReadOrDeclines() {
+        int answered = 0;
+        for (RowChange change : List.of(
+                version(KEY, 10, "small"),
+                version(KEY, 20, "large".repeat(500)),
+                version(KEY, 30, null),
+                version(KEY, 40, "again"),
+                new Clear(Range.ALL))) {
+            write(change);
+            rows.flush();
+            for (long before = 1; before < 50; before++) {
+                Rows.Answer answer = rows.readAtOnce(KEY, before);
+                assertThat(answer).isIn(null, new Rows.Answer(rows.read(KEY, before)));
+                answered += answer == null ? 0 : 1;
+            }
+        }
+        assertThat(answered).isPositive();
+    }
+
+    @Test
     void readsTheNewestVersionBelowTheTimestamp() {
         write(version(KEY, 10, "a"), version(KEY, 20, null));
         write(version(KEY, 30, ""));

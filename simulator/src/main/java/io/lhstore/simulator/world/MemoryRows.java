@@ -123,6 +123,12 @@ public final class MemoryRows implements Rows {
         return history(key).read(before);
     }
 
+    /** Declines about half, so that both ways of reading are taken. */
+    @Override
+    public @Nullable Answer readAtOnce(ByteString key, long before) {
+        return damaged || Long.bitCount(key.hashCode() + before) % 2 == 0 ? null : new Answer(read(key, before));
+    }
+
     @Override
     public long outcome(ByteString key, long start) {
         checkIntact();
