@@ -174,5 +174,3 @@ Its findings are in [bugs.md](bugs.md). These held up, by reading:
 - An open export holds back the node's clean-up.
 - A snapshot's versions are old, so the writer looks up each one as it installs them. This is not measured on data beyond
   memory.
-- If the disk loses a value file that is retired but not yet freed, the start does not notice. A read of an old version
-  in it stops the node, until the safe point has passed.
