@@ -1,5 +1,6 @@
 package io.lhstore.core.runtime;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Environment;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Rows;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Batches the node's use of its rows. Changes are written a tick's worth at a time, and only after the log records
@@ -64,6 +66,11 @@ public final class SharedRows {
             T result = read.apply(rows);
             return new Fetched(() -> done.accept(result), bytes.applyAsLong(result));
         });
+    }
+
+    /** See {@link Rows#readAtOnce}. */
+    public Rows.@Nullable Answer readAtOnce(ByteString key, long before) {
+        return environment.rows().readAtOnce(key, before);
     }
 
     private void enqueue(Function<Rows, Fetched> read) {

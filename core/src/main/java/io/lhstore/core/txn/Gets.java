@@ -2,6 +2,7 @@ package io.lhstore.core.txn;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.io.Rows;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
@@ -10,11 +11,21 @@ import io.lhstore.protocol.wire.Response;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one key at a snapshot: confirm the leadership, wait out an older lock, then look in memory and on disk. */
+/**
+ * Reads one key at a snapshot: wait out an older lock, then look in memory and on disk.
+ *
+ * <p>The search runs while the leadership is being confirmed, and the answer waits for both. A round that begins after
+ * the call arrived shows that this replica led when it arrived, so it had by then applied every lock that was
+ * acknowledged before the snapshot was taken.
+ */
 final class Gets {
+    /** A round may hang for a second, and the values that wait for it are on the heap. */
+    private static final int EARLY_BYTES = 64 << 10;
+
     private final Tenure tenure;
     private final Context context;
     private final Cells cells;
+    private long earlyBytes;
 
     Gets(Tenure tenure, Cells cells) {
         this.tenure = tenure;
@@ -24,47 +35,96 @@ final class Gets {
 
     void serve(Call call) {
         context.count(Counter.READS);
-        tenure.confirm(() -> awaitLock(call));
-    }
-
-    /** A lock that comes later belongs to a transaction that will commit above the snapshot. */
-    private void awaitLock(Call call) {
-        Cell cell = cells.find(call.request().getKey());
-        if (cell == null) {
-            readRows(call, false);
-        } else if (cell.blocks(call.request().getTimestamp())) {
-            context.count(Counter.LOCK_WAITS);
-            cells.afterUnlock(cell, () -> awaitDecision(call, cell));
-        } else {
-            awaitDecision(call, cell);
+        Get get = new Get(call);
+        tenure.confirm(get::confirmed);
+        if (earlyBytes < EARLY_BYTES) {
+            get.search();
         }
     }
 
-    /** The cell stays in use until the batch that changed it is written. */
-    private void awaitDecision(Call call, Cell cell) {
-        cells.proposals.afterApplied(cell.decidingBatch, () -> {
-            Cell.Outcome version = cell.versionBelow(call.request().getTimestamp());
-            if (version != null) {
-                reply(call, version.value, Turns.isContended(cell));
-            } else {
-                readRows(call, Turns.isContended(cell));
+    private final class Get {
+        private final Call call;
+        private final ByteString key;
+        private final long snapshot;
+        private boolean confirmed;
+        private boolean searching;
+        private boolean contended;
+        private Response.@Nullable Builder early;
+
+        Get(Call call) {
+            this.call = call;
+            key = call.request().getKey();
+            snapshot = call.request().getTimestamp();
+        }
+
+        void confirmed() {
+            confirmed = true;
+            if (early != null) {
+                earlyBytes -= early.getValue().size();
+                reply(early);
+            } else if (!searching) {
+                search();
             }
-        });
-    }
+        }
 
-    private void readRows(Call call, boolean contended) {
-        ByteString key = call.request().getKey();
-        long snapshot = call.request().getTimestamp();
-        tenure.read(
-                rows -> Optional.ofNullable(rows.read(key, snapshot)),
-                version -> version.map(Version::bytes).orElse(0L),
-                version -> reply(call, version.map(Version::value).orElse(null), contended));
-    }
+        /** A lock that comes later belongs to a transaction that will commit above the snapshot. */
+        void search() {
+            searching = true;
+            Cell cell = cells.find(key);
+            if (cell == null) {
+                readRows();
+            } else if (cell.blocks(snapshot)) {
+                context.count(Counter.LOCK_WAITS);
+                cells.afterUnlock(cell, () -> awaitDecision(cell));
+            } else {
+                awaitDecision(cell);
+            }
+        }
 
-    private void reply(Call call, @Nullable ByteString value, boolean contended) {
-        if (!SafePoint.refuses(call, context.safePoint(), context)) {
+        /** The cell stays in use until the batch that changed it is written. */
+        private void awaitDecision(Cell cell) {
+            cells.proposals.afterApplied(cell.decidingBatch, () -> {
+                contended = Turns.isContended(cell);
+                Cell.Outcome version = cell.versionBelow(snapshot);
+                if (version != null) {
+                    found(version.value);
+                } else {
+                    readRows();
+                }
+            });
+        }
+
+        /** Only the reading threads bound the memory of answers that are on their way out. */
+        private void readRows() {
+            Rows.Answer answer = confirmed ? null : context.rows.readAtOnce(key, snapshot);
+            if (answer != null) {
+                found(answer.version() == null ? null : answer.version().value());
+                return;
+            }
+            tenure.read(
+                    rows -> Optional.ofNullable(rows.read(key, snapshot)),
+                    version -> version.map(Version::bytes).orElse(0L),
+                    version -> found(version.map(Version::value).orElse(null)));
+        }
+
+        private void found(@Nullable ByteString value) {
+            searching = false;
             Response.Builder response = Response.newBuilder().setContended(contended);
-            call.reply(value == null ? response : response.setValue(value));
+            if (value != null) {
+                response.setValue(value);
+            }
+            if (confirmed) {
+                reply(response);
+            } else if (earlyBytes + response.getValue().size() <= EARLY_BYTES) {
+                earlyBytes += response.getValue().size();
+                early = response;
+            }
+        }
+
+        private void reply(Response.Builder response) {
+            if (!SafePoint.refuses(call, context.safePoint(), context)) {
+                call.reply(response);
+            }
         }
     }
 }
