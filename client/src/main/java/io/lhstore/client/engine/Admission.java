@@ -4,6 +4,7 @@ import io.lhstore.client.UnavailableException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Bounds the transactions in progress. New ones wait here, before they have a snapshot or have cost the cluster
@@ -11,17 +12,20 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Admission {
     private static final int QUEUE_LIMIT = 200_000;
-    private static final int CHECK_MILLIS = 100;
+    private static final int CHECK_MILLIS = 10;
 
-    private record Waiter(CompletableFuture<Void> admitted, long deadline) {}
+    private record Waiter(CompletableFuture<Void> admitted, long arrival, long deadline) {}
 
     private final Timers timers;
+    private final IntUnaryOperator toHold;
     private int limit;
     private final Timers.Chore expiry;
     private final Queue<Waiter> queue = new ArrayDeque<>();
     private int inProgress;
 
-    Admission(Timers timers, int limit) {
+    /** @param toHold given the number in progress, how many should wait briefly although there is room */
+    Admission(Timers timers, int limit, IntUnaryOperator toHold) {
+        this.toHold = toHold;
         this.timers = timers;
         this.limit = limit;
         this.expiry = timers.chore(CHECK_MILLIS, this::expire);
@@ -29,14 +33,14 @@ final class Admission {
 
     /** If the result completes normally, the caller must {@link #leave}. */
     CompletableFuture<Void> enter(long deadline) {
-        if (inProgress < limit && queue.isEmpty()) {
+        if (inProgress < limit && queue.isEmpty() && toHold.applyAsInt(inProgress) == 0) {
             inProgress++;
             return CompletableFuture.completedFuture(null);
         }
         if (queue.size() >= QUEUE_LIMIT) {
             return CompletableFuture.failedFuture(overloaded());
         }
-        Waiter waiter = new Waiter(new CompletableFuture<>(), deadline);
+        Waiter waiter = new Waiter(new CompletableFuture<>(), timers.now(), deadline);
         queue.add(waiter);
         expiry.wake();
         return waiter.admitted;
@@ -52,7 +56,7 @@ final class Admission {
 
     /** Apart from {@link #leave}, so that a run of transactions that fail at once does not recurse. */
     void admit() {
-        while (inProgress < limit && !queue.isEmpty()) {
+        while (inProgress < limit && !queue.isEmpty() && !isHeld(queue.element())) {
             inProgress++;
             queue.remove().admitted.complete(null);
         }
@@ -62,6 +66,12 @@ final class Admission {
         while (!queue.isEmpty()) {
             queue.remove().admitted.completeExceptionally(Calls.closedError());
         }
+    }
+
+    /** Holding back must not use up a short timeout. */
+    private boolean isHeld(Waiter first) {
+        long longest = Math.min(Restraint.LONGEST_MILLIS, (first.deadline - first.arrival) / 10);
+        return queue.size() <= toHold.applyAsInt(inProgress) && timers.now() - first.arrival < longest;
     }
 
     private boolean expire() {

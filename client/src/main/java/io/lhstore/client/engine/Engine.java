@@ -25,6 +25,7 @@ public final class Engine {
     final Options options;
     final Timers timers = new Timers();
     final Tally tally = new Tally();
+    final Restraint restraint = new Restraint(timers);
     final Backoff backoff;
     final Calls calls;
     final Oracle oracle;
@@ -46,8 +47,8 @@ public final class Engine {
         this.calls = new Calls(timers, peers, router, backoff, tally);
         this.oracle = new Oracle(timers, calls);
         this.renewals = new Renewals(timers, calls);
-        this.admission = new Admission(timers, options.maxTransactions());
-        this.readAdmission = new Admission(timers, READS_AT_ONCE);
+        this.admission = new Admission(timers, options.maxTransactions(), restraint::toHold);
+        this.readAdmission = new Admission(timers, READS_AT_ONCE, inProgress -> 0);
     }
 
     /** Sets the time, in milliseconds from any origin, and does what is due. */

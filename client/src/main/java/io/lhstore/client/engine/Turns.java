@@ -52,6 +52,7 @@ final class Turns {
     /** Gives the start timestamp that came with the last turn, or 0. One from an earlier turn would be too old. */
     CompletableFuture<Long> acquire(long deadline) {
         CompletableFuture<Long> all = CompletableFuture.completedFuture(0L);
+        Runnable waited = engine.restraint.waiting();
         for (ByteString key : wanted) {
             all = all.thenCompose(previous -> engine.call(request(key, false), deadline))
                     .thenApply(granted -> {
@@ -61,7 +62,7 @@ final class Turns {
                         return granted.getCode() == Response.Code.OK ? granted.getTimestamp() : 0;
                     });
         }
-        return all;
+        return all.whenComplete((start, failure) -> waited.run());
     }
 
     /** Gives up the keys that this attempt turns out not to write. */
