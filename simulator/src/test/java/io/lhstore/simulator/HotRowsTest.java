@@ -105,6 +105,34 @@ class HotRowsTest extends Script {
         assertThat(slow.getCount()).isEqualTo(6);
     }
 
+    /** Unrestrained, nearly all 256 gather in the row's queue, and each waits most of a second. */
+    @Test
+    void aClientsWorkersDoNotGatherAtARowThatFewTransactionsNeed() {
+        start(3, 2);
+        Client client = client(Options.DEFAULT);
+        LongSummaryStatistics hot = new LongSummaryStatistics();
+        LongSummaryStatistics cold = new LongSummaryStatistics();
+        end = world.now() + 2 * SECOND;
+        for (int i = 0; i < 256; i++) {
+            int worker = i;
+            loops.add(on(client, () -> mix(client, worker, worker, hot, cold)));
+        }
+        finish();
+        System.out.println("hot, microseconds: " + hot + "\ncold, microseconds: " + cold);
+        assertThat(hot.getCount()).isGreaterThan(450);
+        assertThat(hot.getAverage()).isLessThan(300 * MILLI);
+        assertThat(cold.getMax()).isLessThan(80 * MILLI);
+    }
+
+    private CompletableFuture<Void> mix(
+            Client client, int worker, int round, LongSummaryStatistics hot, LongSummaryStatistics cold) {
+        boolean needsRow = round % 25 == 0;
+        return incrementOnce(client, needsRow ? hot : cold, 0, List.of(needsRow ? A : "own" + worker + "/"))
+                .thenCompose(done -> world.now() < end
+                        ? mix(client, worker, round + 1, hot, cold)
+                        : CompletableFuture.completedFuture(null));
+    }
+
     private void finish() {
         loops.forEach(this::await);
     }
@@ -120,14 +148,21 @@ class HotRowsTest extends Script {
     }
 
     private CompletableFuture<Void> repeat(Client client, LongSummaryStatistics waits, long think, List<String> keys) {
+        return incrementOnce(client, waits, think, keys)
+                .thenCompose(done -> world.now() < end
+                        ? repeat(client, waits, think, keys)
+                        : CompletableFuture.completedFuture(null));
+    }
+
+    private CompletableFuture<Void> incrementOnce(
+            Client client, LongSummaryStatistics waits, long think, List<String> keys) {
         long began = world.now();
         Programs.Program program = (self, txn) -> txn.get(keys)
                 .thenAccept(values -> keys.forEach(key ->
                         txn.write(key, String.valueOf(Long.parseLong(values.getOrDefault(key, "0")) + 1))))
                 .thenCompose(written -> think == 0 ? CompletableFuture.completedFuture(null) : client.sleep(think));
-        return new Worker(client, false).transact(program, true).thenCompose(commit -> {
-            waits.accept(world.now() - began);
-            return world.now() < end ? repeat(client, waits, think, keys) : CompletableFuture.completedFuture(null);
-        });
+        return new Worker(client, false)
+                .transact(program, true)
+                .thenAccept(commit -> waits.accept(world.now() - began));
     }
 }

@@ -7,6 +7,7 @@ import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
+import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.wire.Response;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -19,25 +20,26 @@ import org.jspecify.annotations.Nullable;
  * acknowledged before the snapshot was taken.
  */
 final class Gets {
-    /** A round may hang for a second, and the values that wait for it are on the heap. */
-    private static final int EARLY_BYTES = 64 << 10;
-
     private final Tenure tenure;
     private final Context context;
     private final Cells cells;
+    /** A round may hang for a second, and the values that wait for it are on the heap. */
+    private final long earlyLimit;
+
     private long earlyBytes;
 
     Gets(Tenure tenure, Cells cells) {
         this.tenure = tenure;
         this.cells = cells;
         context = tenure.context();
+        earlyLimit = context.settings.get(Setting.BATCH_BYTES) / 16;
     }
 
     void serve(Call call) {
         context.count(Counter.READS);
         Get get = new Get(call);
         tenure.confirm(get::confirmed);
-        if (earlyBytes < EARLY_BYTES) {
+        if (earlyBytes < earlyLimit) {
             get.search();
         }
     }
@@ -115,7 +117,7 @@ final class Gets {
             }
             if (confirmed) {
                 reply(response);
-            } else if (earlyBytes + response.getValue().size() <= EARLY_BYTES) {
+            } else if (earlyBytes + response.getValue().size() <= earlyLimit) {
                 earlyBytes += response.getValue().size();
                 early = response;
             }
