@@ -56,7 +56,11 @@ final class Database {
         NativeLibrary.load();
         this.folder = folder;
         this.disk = disk;
-        tuning = new Tuning(memoryBytes);
+        try {
+            tuning = new Tuning(memoryBytes);
+        } catch (RocksDBException e) {
+            throw new IOException(e);
+        }
         List<ColumnFamilyHandle> families = new ArrayList<>();
         try {
             rocks = RocksDB.open(
@@ -113,7 +117,7 @@ final class Database {
     void write(WriteBatch batch) throws RocksDBException {
         tuning.pacer.tookIn(
                 batch.getDataSize(),
-                Long.parseLong(rocks.getProperty("rocksdb.num-files-at-level0")) - Tuning.SORTED_RUNS);
+                Long.parseLong(rocks.getProperty("rocksdb.num-files-at-level0")) - tuning.sortedRuns);
         whenThereIsRoom(() -> rocks.write(unlogged, batch));
     }
 

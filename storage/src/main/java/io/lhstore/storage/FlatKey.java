@@ -13,6 +13,7 @@ final class FlatKey {
     final byte[] bytes;
     final boolean isNote;
     final long hash;
+    final long position;
 
     FlatKey(ByteString key) {
         this(key.toByteArray(), false);
@@ -26,13 +27,10 @@ final class FlatKey {
         this.bytes = bytes;
         this.isNote = isNote;
         this.hash = XXH3.hashBytesToLong(bytes);
+        this.position = ByteBuffer.wrap(bytes).getLong();
     }
 
     boolean isAt(MemorySegment memory, long from, long to) {
         return MemorySegment.mismatch(memory, from, to, MemorySegment.ofArray(bytes), 0, bytes.length) < 0;
-    }
-
-    long position() {
-        return ByteBuffer.wrap(bytes).getLong();
     }
 }

@@ -3,6 +3,8 @@ package io.lhstore.storage;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows.Answer;
+import io.lhstore.protocol.Range;
+import io.lhstore.storage.NewestCache.Demand;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -53,11 +55,11 @@ final class History implements AutoCloseable {
         return filter.touch(key) + cache.touch(key);
     }
 
-    /** To be called for each version that is staged. The cleaner will ask for every key that had a large value, and a new key was often read just before. */
+    /** To be called for each version that is staged. The cleaner will ask for every key that had a large value. */
     void written(FlatKey key, ByteBuffer value, boolean isLarge) {
         // In this order, a reader that the filter misled holds a ticket that the cache refuses.
-        boolean isNew = filter.add(key);
-        cache.written(key, value, isLarge || isNew);
+        Demand ifSmall = filter.add(key) ? Demand.POSSIBLE : Demand.UNKNOWN;
+        cache.written(key, value, isLarge ? Demand.CERTAIN : ifSmall);
     }
 
     /** To be called before anything below the stamp is freed or forgotten. */
@@ -66,13 +68,13 @@ final class History implements AutoCloseable {
         clears.forgetBelow(stamp);
     }
 
-    void cleared() {
-        cache.clear();
+    void cleared(Range range) {
+        cache.clear(range);
     }
 
     private @Nullable Stored newest(ByteString key, boolean remember) throws RocksDBException {
         FlatKey flat = new FlatKey(key);
-        byte[] value = cache.get(flat);
+        byte[] value = cache.get(flat, remember);
         if (value == null) {
             int ticket = cache.ticket(flat);
             value = filter.excludes(flat)
@@ -89,7 +91,7 @@ final class History implements AutoCloseable {
     @Nullable
     Answer readAtOnce(ByteString key, long time) {
         FlatKey flat = new FlatKey(key);
-        byte[] value = cache.get(flat);
+        byte[] value = cache.get(flat, true);
         if (value == null ? filter.excludes(flat) : value.length == 0) {
             return new Answer(null);
         }
@@ -166,7 +168,7 @@ final class History implements AutoCloseable {
     }
 
     private byte @Nullable [] find(FlatKey key, long stamp) throws RocksDBException {
-        long cleared = clears.stampAt(key.position());
+        long cleared = clears.stampAt(key.position);
         byte[] value = staging.find(key, stamp);
         if (value == null) {
             value = key.isNote ? database.rocks.get(database.notes, key.bytes) : get(key.bytes, stamp, null);

@@ -1,44 +1,70 @@
 package io.lhstore.storage;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 
+import io.lhstore.protocol.Range;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest version, or the absence of one, for keys that were lately read or given a large value. A lookup in RocksDB
- * misses the processor's cache some thirty times even when all is in memory, and one here does twice.
+ * The newest version, or the absence of one, for keys that were lately read, made, or given a large value. A lookup in
+ * RocksDB misses the processor's cache some thirty times even when all is in memory, and one here does twice.
  *
- * <p>Entries are appended to a ring, which writes over the oldest. A lookup takes no lock: it checks afterwards that
- * the ring has not come round to what it read.
+ * <p>Entries are appended to a ring, which writes over the oldest. One that is read near the ring's end is appended
+ * again. A lookup takes no lock otherwise: it checks afterwards that the ring has not come round to what it read.
  */
 final class NewestCache implements AutoCloseable {
-    private static final int CHUNK_BYTES = 1 << 20;
-    private static final int BYTES_PER_SLOT = 128;
-    private static final int WAYS = 4;
+    /** What a write says about whether its key will be looked up. */
+    enum Demand {
+        /** It gets an entry. */
+        CERTAIN,
+        /** It gets an entry on trial, which the next write drops unless it has been read by then. */
+        POSSIBLE,
+        /** It keeps an entry that it has earned, and gets no other. */
+        UNKNOWN
+    }
+
+    /** The range's entries below the offset are void. */
+    private record Cleared(Range range, long offset) {}
+
+    private static final int RING_BYTES_PER_INDEX_BYTE = 8;
+
+    private static final VarHandle SLOTS = JAVA_LONG.varHandle();
+    private static final int MIN_CHUNK_BYTES = 1 << 20;
+
+    /** Large enough to get huge pages. */
+    private static final int MAX_CHUNK_BYTES = 8 << 20;
+
+    private static final int SET_BYTES = 64;
     private static final int TICKETS = 1 << 12;
+    private static final int MAX_CLEARED = 32;
 
     /** An entry is the key's length, the value's length, the key and the value, padded to a multiple of the unit. */
     private static final int HEADER_BYTES = 2 * Short.BYTES;
 
     private static final int UNIT = 16;
 
-    /** A slot is a tag from the key's hash over the entry's offset in units, counted from the ring's first lap. */
+    // A slot is a tag from the key's hash, a bit that is off during a trial, and the entry's offset in units, counted
+    // from the ring's first lap.
     private static final long TAG = -1L << 48;
+    private static final long EARNED = 1L << 47;
 
     private final Arena arena = Arena.ofShared();
+    private final int chunkBytes;
 
     /** Allocated as the ring first reaches them, so that an idle node takes no memory. */
     private final MemorySegment[] chunks;
 
-    /** A key has a set of slots, and no two slots of a set have the same tag. */
-    private final AtomicLongArray slots;
+    /** A key has a set of slots, in one line of the processor's cache. No two slots of a set have the same tag. */
+    private final MemorySegment slots;
 
     /** By a key's hash, a count of writes, from which a reader learns that what it looked up may be out of date. */
     private final AtomicIntegerArray tickets = new AtomicIntegerArray(TICKETS);
@@ -48,24 +74,44 @@ final class NewestCache implements AutoCloseable {
     /** Entries below this offset are gone. */
     private volatile long tail = UNIT;
 
+    /** Entries below this offset are in the last quarter of their life. */
+    private volatile long aging;
+
+    private volatile List<Cleared> cleared = List.of();
+
     NewestCache(long bytes) {
-        chunks = new MemorySegment[Math.max(2, (int) (bytes / CHUNK_BYTES))];
-        slots = new AtomicLongArray(chunks.length * (CHUNK_BYTES / BYTES_PER_SLOT));
+        chunkBytes = Math.clamp(Long.highestOneBit(bytes / 32), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+        long ringBytes = bytes - bytes / (RING_BYTES_PER_INDEX_BYTE + 1);
+        chunks = new MemorySegment[Math.max(2, (int) (ringBytes / chunkBytes))];
+        slots = arena.allocate((long) chunks.length * chunkBytes / RING_BYTES_PER_INDEX_BYTE, SET_BYTES);
     }
 
-    /** Empty if the key has no version, and null if that is not known. */
-    byte @Nullable [] get(FlatKey key) {
-        long slot = slots.get(slotOf(key));
-        long offset = offsetOf(slot);
-        if (!hasTag(slot, key) || offset < tail) {
+    /** Empty if the key has no version, and null if that is not known. A {@code wanted} entry is kept longer. */
+    byte @Nullable [] get(FlatKey key, boolean wanted) {
+        long at = slotOf(key);
+        long slot = slotAt(at);
+        byte[] value = hasTag(slot, key) ? valueAt(offsetOf(slot), key) : null;
+        if (value == null || !wanted) {
+            return value;
+        }
+        if (offsetOf(slot) < aging) {
+            renew(at, slot, key, value);
+        } else if ((slot & EARNED) == 0) {
+            SLOTS.compareAndSet(slots, at, slot, slot | EARNED);
+        }
+        return value;
+    }
+
+    private byte @Nullable [] valueAt(long offset, FlatKey key) {
+        if (isVoid(offset, key)) {
             return null;
         }
         MemorySegment chunk = chunkAt(offset);
-        long at = offset % CHUNK_BYTES;
+        long at = offset & (chunkBytes - 1);
         long valueAt = at + HEADER_BYTES + key.bytes.length;
         int length = Short.toUnsignedInt(chunk.get(JAVA_SHORT_UNALIGNED, at + Short.BYTES));
         if (chunk.get(JAVA_SHORT_UNALIGNED, at) != key.bytes.length
-                || valueAt + length > CHUNK_BYTES
+                || valueAt + length > chunkBytes
                 || !key.isAt(chunk, at + HEADER_BYTES, valueAt)) {
             return null;
         }
@@ -75,6 +121,23 @@ final class NewestCache implements AutoCloseable {
         return offset < tail ? null : value;
     }
 
+    /** The list is read first, because a clear leaves it only after the tail has passed. */
+    private boolean isVoid(long offset, FlatKey key) {
+        for (Cleared clear : cleared) {
+            if (offset < clear.offset && clear.range.contains(key.position)) {
+                return true;
+            }
+        }
+        return offset < tail;
+    }
+
+    /** Every write of the key since the lookup has changed the slot. */
+    private synchronized void renew(long at, long slot, FlatKey key, byte[] value) {
+        if (slotAt(at) == slot && !isVoid(offsetOf(slot), key)) {
+            put(at, key, ByteBuffer.wrap(value), EARNED);
+        }
+    }
+
     /** To be taken before the lookup whose result goes to {@link #fill}. */
     int ticket(FlatKey key) {
         return tickets.get(ticketOf(key));
@@ -82,68 +145,98 @@ final class NewestCache implements AutoCloseable {
 
     synchronized void fill(FlatKey key, int ticket, byte[] value) {
         if (ticket(key) == ticket) {
-            put(slotOf(key), key, value, 0, value.length);
+            put(slotOf(key), key, ByteBuffer.wrap(value), EARNED);
         }
     }
 
     /** To be called for each write, once a lookup would find it. Most keys that are written are not read soon. */
-    synchronized void written(FlatKey key, ByteBuffer value, boolean evenIfAbsent) {
+    synchronized void written(FlatKey key, ByteBuffer value, Demand demand) {
         tickets.setRelease(ticketOf(key), ticket(key) + 1);
-        int slot = slotOf(key);
-        if (evenIfAbsent || (hasTag(slots.get(slot), key) && offsetOf(slots.get(slot)) >= tail)) {
-            put(slot, key, value.array(), value.arrayOffset(), value.limit());
+        long at = slotOf(key);
+        long slot = slotAt(at);
+        if (demand == Demand.CERTAIN || (hasTag(slot, key) && (slot & EARNED) != 0 && offsetOf(slot) >= tail)) {
+            put(at, key, value, EARNED);
+        } else if (demand == Demand.POSSIBLE) {
+            put(at, key, value, 0);
+        } else if (hasTag(slot, key)) {
+            SLOTS.setRelease(slots, at, slot & TAG);
         }
     }
 
-    synchronized void clear() {
+    synchronized void clear(Range range) {
         for (int i = 0; i < TICKETS; i++) {
             tickets.incrementAndGet(i);
         }
-        tail = head;
+        if (cleared.size() == MAX_CLEARED) {
+            raiseTail(head);
+        } else {
+            cleared = Stream.concat(cleared.stream(), Stream.of(new Cleared(range, head)))
+                    .toList();
+        }
     }
 
     /** Brings the key's slots into the processor's cache. The result means nothing. */
     long touch(FlatKey key) {
-        return slots.getPlain(setOf(key));
+        return slots.get(JAVA_LONG, setOf(key));
     }
 
-    private void put(int slot, FlatKey key, byte[] value, int from, int length) {
-        int bytes = Math.ceilDiv(HEADER_BYTES + key.bytes.length + length, UNIT) * UNIT;
-        if (head % CHUNK_BYTES + bytes > CHUNK_BYTES) {
-            head = Math.ceilDiv(head, CHUNK_BYTES) * CHUNK_BYTES;
-        }
-        long lap = head / CHUNK_BYTES - chunks.length;
-        if (lap < 0 && chunkAt(head) == null) {
-            chunks[(int) (head / CHUNK_BYTES)] = arena.allocate(CHUNK_BYTES);
-        } else if ((lap + 1) * CHUNK_BYTES > tail) {
-            tail = (lap + 1) * CHUNK_BYTES;
-            VarHandle.storeStoreFence();
+    private void put(long slot, FlatKey key, ByteBuffer value, long earned) {
+        int bytes = Math.ceilDiv(HEADER_BYTES + key.bytes.length + value.limit(), UNIT) * UNIT;
+        if (head == UNIT || bytes > (-head & (chunkBytes - 1))) {
+            startChunk();
         }
         MemorySegment chunk = chunkAt(head);
-        long at = head % CHUNK_BYTES;
+        long at = head & (chunkBytes - 1);
         chunk.set(JAVA_SHORT_UNALIGNED, at, (short) key.bytes.length);
-        chunk.set(JAVA_SHORT_UNALIGNED, at + Short.BYTES, (short) length);
+        chunk.set(JAVA_SHORT_UNALIGNED, at + Short.BYTES, (short) value.limit());
         MemorySegment.copy(key.bytes, 0, chunk, JAVA_BYTE, at + HEADER_BYTES, key.bytes.length);
-        MemorySegment.copy(value, from, chunk, JAVA_BYTE, at + HEADER_BYTES + key.bytes.length, length);
-        slots.setRelease(slot, (key.hash & TAG) | head / UNIT);
+        long valueAt = at + HEADER_BYTES + key.bytes.length;
+        MemorySegment.copy(value.array(), value.arrayOffset(), chunk, JAVA_BYTE, valueAt, value.limit());
+        SLOTS.setRelease(slots, slot, (key.hash & TAG) | earned | head / UNIT);
         head += bytes;
     }
 
-    /** The slot with the key's tag, or else the oldest of its set. */
-    private int slotOf(FlatKey key) {
-        int first = setOf(key);
-        int oldest = first;
-        for (int slot = first; slot < first + WAYS; slot++) {
-            if (hasTag(slots.get(slot), key)) {
-                return slot;
-            }
-            oldest = offsetOf(slots.get(slot)) < offsetOf(slots.get(oldest)) ? slot : oldest;
+    private void startChunk() {
+        long number = head == UNIT ? 0 : Math.ceilDiv(head, chunkBytes);
+        head = Math.max(head, number * chunkBytes);
+        if (number < chunks.length) {
+            chunks[(int) number] = arena.allocate(chunkBytes);
         }
-        return oldest;
+        long gone = (number + 1 - chunks.length) * chunkBytes;
+        aging = gone + (long) (chunks.length / 4) * chunkBytes;
+        raiseTail(gone);
+        VarHandle.storeStoreFence();
     }
 
-    private int setOf(FlatKey key) {
-        return (int) ((Integer.toUnsignedLong((int) key.hash) * (slots.length() / WAYS)) >>> 32) * WAYS;
+    private void raiseTail(long offset) {
+        tail = Math.max(tail, offset);
+        cleared = cleared.stream().filter(clear -> clear.offset > tail).toList();
+    }
+
+    /** The slot with the key's tag, or else the one of its set that is worth least: gone, on trial, or oldest. */
+    private long slotOf(FlatKey key) {
+        long first = setOf(key);
+        long gone = tail;
+        long least = first;
+        long leastWorth = Long.MAX_VALUE;
+        for (int way = 0; way < SET_BYTES; way += Long.BYTES) {
+            long slot = slotAt(first + way);
+            if (hasTag(slot, key)) {
+                return first + way;
+            }
+            long worth = offsetOf(slot) < gone ? 0 : slot & ~TAG;
+            least = worth < leastWorth ? first + way : least;
+            leastWorth = Math.min(worth, leastWorth);
+        }
+        return least;
+    }
+
+    private long slotAt(long at) {
+        return (long) SLOTS.getAcquire(slots, at);
+    }
+
+    private long setOf(FlatKey key) {
+        return ((Integer.toUnsignedLong((int) key.hash) * (slots.byteSize() / SET_BYTES)) >>> 32) * SET_BYTES;
     }
 
     private static int ticketOf(FlatKey key) {
@@ -155,11 +248,11 @@ final class NewestCache implements AutoCloseable {
     }
 
     private static long offsetOf(long slot) {
-        return (slot & ~TAG) * UNIT;
+        return (slot & (EARNED - 1)) * UNIT;
     }
 
     private MemorySegment chunkAt(long offset) {
-        return chunks[(int) (offset / CHUNK_BYTES % chunks.length)];
+        return chunks[(int) ((offset >>> Integer.numberOfTrailingZeros(chunkBytes)) % chunks.length)];
     }
 
     @Override

@@ -22,8 +22,6 @@ final class RowWriter {
     /** RocksDB as of a stamp, once the changes up to it have been drained. */
     record Pinned(long stamp, CompletableFuture<Snapshot> snapshot) {}
 
-    private static final int LOOK_AHEAD = 32;
-
     /** Seconds of writes, even on a small node: commits arrive that far out of order just when it is overloaded. */
     private static final int COMMIT_BOUNDS = 1 << 18;
 
@@ -39,12 +37,7 @@ final class RowWriter {
     /** By a key's hash, a commit that no stored version of it exceeds. It spares nearly every write a lookup. */
     private final long[] commitBounds = new long[COMMIT_BOUNDS];
 
-    /** The keys of the next few changes, where they are versions. */
-    private final FlatKey[] ahead = new FlatKey[LOOK_AHEAD];
-
-    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads that fill the cache.
-    private long touched;
-
+    private final LookAhead ahead;
     private final AtomicLong drainedStamp = new AtomicLong();
     private final AtomicLong flushedStamp = new AtomicLong();
     private long sequence;
@@ -69,6 +62,8 @@ final class RowWriter {
         this.history = history;
         this.clears = clears;
         this.sample = sample;
+        ahead = new LookAhead(List.of(
+                key -> commitBounds[boundOf(key)], key -> staging.active().touch(key), history::touch, sample::touch));
         ByteBuffer progress = State.PROGRESS.read(database);
         sequence = progress.hasRemaining() ? progress.getLong() : 0;
         stamp = progress.hasRemaining() ? progress.getLong() : 0;
@@ -100,33 +95,16 @@ final class RowWriter {
         changed |= sequence > this.sequence;
         this.sequence = Math.max(this.sequence, sequence);
         for (int i = 0; i < changes.size(); i++) {
-            if (i % LOOK_AHEAD == 0) {
-                lookAhead(changes.subList(i, Math.min(changes.size(), i + LOOK_AHEAD)));
+            if (i % LookAhead.CHANGES == 0) {
+                ahead.prepare(changes.subList(i, Math.min(changes.size(), i + LookAhead.CHANGES)));
             }
             switch (changes.get(i)) {
-                case Version version -> write(ahead[i % LOOK_AHEAD], version);
+                case Version version -> write(ahead.nextKey(), version);
                 case RollbackMarker marker -> stage(new Note(marker.key(), marker.start(), true));
                 case Clear clear -> clear(clear.range());
                 case SaveCheckpoint save -> saveCheckpoint(save.checkpoint().toByteArray());
             }
         }
-    }
-
-    /** Loads that do not depend on each other wait for memory together, where the writes would wait one by one. */
-    private void lookAhead(List<RowChange> changes) {
-        for (int i = 0; i < changes.size(); i++) {
-            if (changes.get(i) instanceof Version version) {
-                ahead[i] = new FlatKey(version.key());
-            }
-        }
-        long sum = 0;
-        for (int i = 0; i < changes.size(); i++) {
-            if (changes.get(i) instanceof Version) {
-                FlatKey key = ahead[i];
-                sum += commitBounds[boundOf(key)] + staging.active().touch(key) + history.touch(key);
-            }
-        }
-        touched = sum;
     }
 
     private int boundOf(FlatKey key) {
@@ -154,7 +132,7 @@ final class RowWriter {
     private void clear(Range range) {
         Clears.Clear clear = new Clears.Clear(range, nextStamp(0));
         clears.add(clear);
-        history.cleared();
+        history.cleared(range);
         stagedClears.add(clear);
         sample.clear(range);
         oldestStaged = Long.MIN_VALUE;

@@ -24,8 +24,16 @@ final class SizeSample {
     private static final int MAX_ENTRIES = 1 << 21;
     private static final int UNIT_BITS = 6;
 
+    private static final class Entries extends Long2IntOpenHashMap {
+        private static final long serialVersionUID = 1;
+
+        long touch(long id) {
+            return key[(int) HashCommon.mix(id) & mask];
+        }
+    }
+
     /** From the high half of a position over half of the key's hash, to the size over the logarithm of its unit. */
-    private final Long2IntOpenHashMap entries = new Long2IntOpenHashMap();
+    private final Entries entries = new Entries();
 
     private int capacity = MIN_ENTRIES;
     private int logUnit;
@@ -55,7 +63,7 @@ final class SizeSample {
 
     /** The key now takes so many bytes, or 0 if it was deleted. */
     synchronized void record(FlatKey key, int bytes) {
-        long id = (key.position() & -1L << 32) | key.hash >>> 32;
+        long id = idOf(key);
         dead += set(id, entry(id, bytes));
         if (total >> logUnit > capacity) {
             logUnit++;
@@ -63,6 +71,15 @@ final class SizeSample {
         } else if (logUnit > 0 && total >> logUnit < capacity / 4) {
             logUnit--;
         }
+    }
+
+    /** For the thread that records. Brings the key's place into the processor's cache; the result means nothing. */
+    long touch(FlatKey key) {
+        return entries.touch(idOf(key));
+    }
+
+    private static long idOf(FlatKey key) {
+        return (key.position & -1L << 32) | key.hash >>> 32;
     }
 
     synchronized void clear(Range range) {

@@ -84,7 +84,7 @@ final class Stage {
 
     /** Brings the slots that {@link #add} will need into the processor's cache. The result means nothing. */
     long touch(FlatKey key) {
-        return byKey[(int) key.hash & (byKey.length - 1)] + byPosition[slotOf(key.position())];
+        return byKey[(int) key.hash & (byKey.length - 1)] + byPosition[slotOf(key.position)];
     }
 
     void add(FlatKey key, long stamp, ByteBuffer value) {
@@ -97,14 +97,14 @@ final class Stage {
                 .putLong(stampAt, stamp)
                 .put(stampAt + Long.BYTES, value.array(), value.arrayOffset(), value.limit());
         end = stampAt + Long.BYTES + value.limit();
-        order[count++] = (key.position() & HIGH_HALF) | record;
+        order[count++] = (key.position & HIGH_HALF) | record;
 
         int slot = slotOf(key);
         int previous = (int) byKey[slot];
         link(record, previous);
         LONGS.setRelease(byKey, slot, (key.hash & HIGH_HALF) | record);
         if (previous == 0 && !key.isNote) {
-            int positionSlot = slotOf(key.position());
+            int positionSlot = slotOf(key.position);
             records.putInt(record + NEIGHBOUR, byPosition[positionSlot]);
             INTS.setRelease(byPosition, positionSlot, record);
         }

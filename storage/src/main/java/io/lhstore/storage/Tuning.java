@@ -10,18 +10,28 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksObject;
+import org.rocksdb.SstFileManager;
 
 /** RocksDB's options for a memory budget. The measurements behind them are in journal/storage-layout.md. */
 final class Tuning implements AutoCloseable {
-    /** RocksDB merges once there are this many. */
-    static final int SORTED_RUNS = 8;
-
     private static final long MAX_NEWEST_CACHE_BYTES = 4L << 30;
     private static final long MAX_KEY_FILTER_BYTES = 1L << 30;
-    private static final int MAX_STAGE_BYTES = 48 << 20;
+
+    /** A node with little memory gives its stages a larger share of it, up to this size. */
+    private static final int SMALL_STAGE_BYTES = 48 << 20;
+
+    /** A checkpoint drains the stage anyway, and small rows fill about this much between two. */
+    private static final int MAX_STAGE_BYTES = 192 << 20;
+
+    /** A file system that discards what it frees holds up the log's syncs for as long as that takes. */
+    private static final long DELETED_BYTES_PER_SECOND = 256 << 20;
+
+    private static final long DELETED_BYTES_PER_STEP = 8 << 20;
 
     /** Two stages with their tables, the batch of a drain, two memtables, and the buffers of flushes and compactions. */
     private static final int STAGES_OF_MEMORY = 7;
@@ -32,19 +42,25 @@ final class Tuning implements AutoCloseable {
     final Cache cache;
     final Pacer pacer;
     final int stageBytes;
+
+    /** RocksDB merges once there are this many. More cost less to write, and more to look a key up in. */
+    final int sortedRuns;
+
     final long newestCacheBytes;
     final long keyFilterBytes;
     private final BloomFilter bloom = new BloomFilter(10);
 
-    Tuning(long memoryBytes) {
-        stageBytes = (int) Math.min(memoryBytes / 12, MAX_STAGE_BYTES);
+    private final SstFileManager files;
+
+    Tuning(long memoryBytes) throws RocksDBException {
+        stageBytes = Math.clamp(memoryBytes / 18, (int) Math.min(memoryBytes / 12, SMALL_STAGE_BYTES), MAX_STAGE_BYTES);
+        sortedRuns = stageBytes > SMALL_STAGE_BYTES ? 12 : 8;
         // The upper pace takes a whole core, and churns the page cache. A small node can spare neither.
         pacer = new Pacer(Math.clamp(memoryBytes / 4, 10 << 20, 32 << 20));
         long rest = memoryBytes - (long) STAGES_OF_MEMORY * stageBytes;
-        newestCacheBytes = Math.min(rest * 2 / 5, MAX_NEWEST_CACHE_BYTES);
+        newestCacheBytes = Math.min(rest / 2, MAX_NEWEST_CACHE_BYTES);
         keyFilterBytes = Math.min(rest / 32, MAX_KEY_FILTER_BYTES);
-        // A sixteenth more is the index of that cache.
-        long cacheBytes = rest - newestCacheBytes * 17 / 16 - keyFilterBytes;
+        long cacheBytes = rest - newestCacheBytes - keyFilterBytes;
         cache = new HyperClockCache(cacheBytes, 0, -1, false);
         database = Objects.requireNonNull(DBOptions.getDBOptionsFromProps(parse("""
                 atomic_flush=true
@@ -61,16 +77,17 @@ final class Tuning implements AutoCloseable {
                 stats_dump_period_sec=0
                 stats_persist_period_sec=0
                 """)));
-        database.setRateLimiter(pacer.limiter);
+        files = new SstFileManager(Env.getDefault(), null, DELETED_BYTES_PER_SECOND, 2, DELETED_BYTES_PER_STEP);
+        database.setRateLimiter(pacer.limiter).setSstFileManager(files);
         versions = family(stageBytes / 2, """
                 comparator=leveldb.BytewiseComparator.u64ts
                 compaction_style=kCompactionStyleUniversal
                 level0_file_num_compaction_trigger=%d
                 compaction_options_universal.size_ratio=30
-                compaction_options_universal.min_merge_width=4
+                compaction_options_universal.min_merge_width=%d
                 compaction_options_universal.max_size_amplification_percent=150
                 num_levels=16
-                """.formatted(SORTED_RUNS));
+                """.formatted(sortedRuns, sortedRuns - 4));
         small = family(stageBytes / 4, "");
     }
 
@@ -109,7 +126,7 @@ final class Tuning implements AutoCloseable {
 
     @Override
     public void close() {
-        for (RocksObject object : new RocksObject[] {database, versions, small, bloom, cache}) {
+        for (RocksObject object : new RocksObject[] {database, versions, small, bloom, cache, files}) {
             object.close();
         }
         pacer.close();

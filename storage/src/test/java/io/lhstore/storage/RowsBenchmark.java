@@ -21,20 +21,23 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * The CPU that the rows cost one crawl commit: the whole process's, with flushes, compactions and clean-up. It plays
  * one of three replicas, so it makes all writes and reads a third of the keys, and multiplies by three. Timestamps
- * run at 70,000 commits a second, whatever the real pace. The scale divides that rate and the key spaces.
+ * run at 60,000 commits a second, whatever the real pace. The scale divides that rate and the key spaces.
  *
  * <p>Arguments: an unused folder, the scale, MiB of memory, and the number of retention periods to run.
  */
 final class RowsBenchmark {
     private static final int RETENTION_SECONDS = 60;
-    private static final int COMMITS_PER_BATCH = 32;
-    private static final int COMMITS_PER_CHECKPOINT = 5600 * COMMITS_PER_BATCH;
-    private static final int PAGE_BYTES = 2560;
+    private static final int COMMITS_PER_BATCH = 128;
+    private static final int COMMITS_PER_CHECKPOINT = 1800 * COMMITS_PER_BATCH;
+
+    /** What the client's compression leaves of a page. */
+    private static final int PAGE_BYTES = 1400;
+
+    private static final int LINKS = 3;
     private static final long EPOCH_MILLIS = 1_800_000_000_000L;
     private static final List<Range> BUCKETS =
             IntStream.range(0, 64).mapToObj(bucket -> Range.of(bucket, 6)).toList();
@@ -42,9 +45,9 @@ final class RowsBenchmark {
     private final SplittableRandom random = new SplittableRandom(1);
     private final byte[] text = new byte[4 << 20];
     private final Rows rows;
-    private final int scale;
     private final int rate;
-    private int pages;
+    private final int pages;
+    private int newPages;
     private long commits;
     private long longestWriteNanos;
     private long readNanos;
@@ -52,8 +55,8 @@ final class RowsBenchmark {
 
     private RowsBenchmark(Rows rows, int scale) {
         this.rows = rows;
-        this.scale = scale;
-        this.rate = 70_000 / scale;
+        this.rate = 60_000 / scale;
+        pages = 1_000_000 / scale;
         random.nextBytes(text);
         for (int at = 0; at < text.length; at += 64) {
             System.arraycopy(text, at, text, at + 32, 32);
@@ -76,12 +79,15 @@ final class RowsBenchmark {
     }
 
     private void load() {
-        while (pages < 1_000_000 / scale) {
+        rows.collect(1);
+        for (int page = 0; page < pages; page++) {
             long now = now();
-            write(Stream.<RowChange>generate(() -> new Version(key(url(pages++), ""), now - 1, now, value(PAGE_BYTES)))
-                    .limit(100)
-                    .toList());
+            List<RowChange> changes = new ArrayList<>();
+            changes.add(new Version(policy(page), now - 1, now, value(64)));
+            addPage(page, now - 1, changes);
+            write(changes);
         }
+        rows.flush();
     }
 
     private String runPeriod(ExecutorService bulk) throws Exception {
@@ -126,10 +132,9 @@ final class RowsBenchmark {
 
     private void commit(List<RowChange> changes) {
         long start = now();
-        String url = url(random.nextInt(20) == 0 ? pages++ : random.nextInt(pages));
-        ByteString page = key(url, "");
-        ByteString score = key("score/" + zipf(10_000_000 / scale, 0.6), "score");
-        for (ByteString key : List.of(page, score, key("host/" + zipf(1_000_000 / scale, 0.9), "policy"))) {
+        int page = random.nextInt(20) == 0 ? pages + newPages++ : random.nextInt(pages);
+        ByteString score = key("crawl-1000000/score/" + zipf(10L * pages, 0.6), "score");
+        for (ByteString key : List.of(key(url(page), "page"), score, policy(zipf(pages, 0.9)))) {
             if (Math.floorMod(Keys.position(key), 3) == 0) {
                 long began = System.nanoTime();
                 rows.read(key, start);
@@ -137,11 +142,20 @@ final class RowsBenchmark {
             }
         }
         commits++;
-        changes.add(new Version(page, start, start + 1, value(PAGE_BYTES)));
         changes.add(new Version(score, start, start + 1, value(8)));
-        for (int i = 0; i < 3; i++) {
-            changes.add(new Version(key(url(random.nextInt(pages)), "from:" + url), start, start + 1, value(64)));
+        addPage(page, start, changes);
+    }
+
+    private void addPage(int page, long start, List<RowChange> changes) {
+        changes.add(new Version(key(url(page), "page"), start, start + 1, value(PAGE_BYTES)));
+        for (int link = 1; link <= LINKS; link++) {
+            String target = url((page + link * (pages / (LINKS + 1))) % pages);
+            changes.add(new Version(key(target, "from:" + url(page)), start, start + 1, value(64)));
         }
+    }
+
+    private static ByteString policy(long host) {
+        return key("crawl-1000000/host/" + host, "policy");
     }
 
     private void write(List<RowChange> changes) {
@@ -156,7 +170,7 @@ final class RowsBenchmark {
         return Timestamps.ofMillis(EPOCH_MILLIS) + commits * (Timestamps.ofMillis(1000) / rate);
     }
 
-    private long zipf(int count, double skew) {
+    private long zipf(long count, double skew) {
         return (long) Math.pow(1 + random.nextDouble() * (Math.pow(count, 1 - skew) - 1), 1 / (1 - skew));
     }
 
@@ -165,7 +179,7 @@ final class RowsBenchmark {
     }
 
     private static String url(int page) {
-        return "example.org/page/" + page;
+        return "crawl-1000000/page/" + page;
     }
 
     private static ByteString key(String row, String column) {

@@ -1,0 +1,77 @@
+package io.lhstore.storage;
+
+import static io.lhstore.core.io.RowsContract.key;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.protocol.Range;
+import io.lhstore.storage.NewestCache.Demand;
+import java.nio.ByteBuffer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class NewestCacheTest {
+    private static final FlatKey READ = row(-1);
+    private static final FlatKey UNREAD = row(-2);
+
+    @AutoClose
+    private final NewestCache cache = new NewestCache(9 << 20);
+
+    private static FlatKey row(int number) {
+        return new FlatKey(key("row" + number, ""));
+    }
+
+    private void write(FlatKey key, int value, Demand demand) {
+        cache.written(key, ByteBuffer.wrap(new byte[] {(byte) value}), demand);
+    }
+
+    @Test
+    void anEntryOnTrialFollowsWritesOnlyOnceItWasRead() {
+        write(READ, 1, Demand.POSSIBLE);
+        write(UNREAD, 1, Demand.POSSIBLE);
+        assertThat(cache.get(READ, true)).containsExactly(1);
+        assertThat(cache.get(UNREAD, false)).containsExactly(1);
+        write(READ, 2, Demand.UNKNOWN);
+        write(UNREAD, 2, Demand.UNKNOWN);
+        assertThat(cache.get(READ, true)).containsExactly(2);
+        assertThat(cache.get(UNREAD, true)).isNull();
+    }
+
+    @Test
+    void anEntryThatIsReadOutlivesLapsOfTheRing() {
+        write(READ, 1, Demand.CERTAIN);
+        write(UNREAD, 1, Demand.CERTAIN);
+        for (int i = 0; i < 30_000; i++) {
+            cache.written(row(i), ByteBuffer.allocate(1000), Demand.CERTAIN);
+            if (i % 500 == 0) {
+                assertThat(cache.get(READ, true)).containsExactly(1);
+            }
+        }
+        assertThat(cache.get(UNREAD, true)).isNull();
+    }
+
+    @Test
+    void aClearVoidsOnlyItsRangeAndManyClearsVoidAtLeastTheirs() {
+        for (int round = 0; round < 100; round++) {
+            Range range = Range.of(round % 4, 2);
+            for (int i = 0; i < 50; i++) {
+                write(row(i), round, Demand.CERTAIN);
+            }
+            cache.clear(range);
+            for (int i = 0; i < 50; i++) {
+                if (range.contains(row(i).position)) {
+                    assertThat(cache.get(row(i), true)).isNull();
+                } else if (round < 4) {
+                    assertThat(cache.get(row(i), true)).containsExactly(round);
+                }
+            }
+        }
+    }
+
+    @Test
+    void refusesWhatWasLookedUpBeforeAWrite() {
+        int ticket = cache.ticket(READ);
+        write(READ, 2, Demand.UNKNOWN);
+        cache.fill(READ, ticket, new byte[] {1});
+        assertThat(cache.get(READ, true)).isNull();
+    }
+}
