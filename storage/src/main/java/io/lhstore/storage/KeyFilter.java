@@ -30,6 +30,8 @@ final class KeyFilter {
         if (database.rocks.getLongProperty("rocksdb.estimate-num-keys") < (long) KEYS_PER_WORD * words.length()) {
             cursor = new byte[0];
         }
+        // A young node is not asked to collect for a while, and has few keys.
+        buildSome();
     }
 
     /** Returns whether the key was excluded until now. */

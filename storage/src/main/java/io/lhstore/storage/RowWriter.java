@@ -63,7 +63,11 @@ final class RowWriter {
         this.clears = clears;
         this.sample = sample;
         ahead = new LookAhead(List.of(
-                key -> commitBounds[boundOf(key)], key -> staging.active().touch(key), history::touch, sample::touch));
+                key -> commitBounds[boundOf(key)],
+                key -> staging.active().touch(key),
+                history::touch,
+                sample::touch,
+                key -> staging.active().touchLast(key)));
         ByteBuffer progress = State.PROGRESS.read(database);
         sequence = progress.hasRemaining() ? progress.getLong() : 0;
         stamp = progress.hasRemaining() ? progress.getLong() : 0;

@@ -87,6 +87,13 @@ final class Stage {
         return byKey[(int) key.hash & (byKey.length - 1)] + byPosition[slotOf(key.position)];
     }
 
+    /** The same for the key's last record, once its slot is there. */
+    long touchLast(FlatKey key) {
+        long entry = byKey[(int) key.hash & (byKey.length - 1)];
+        int record = ((entry ^ key.hash) & HIGH_HALF) == 0 ? (int) entry : 0;
+        return records.get(record) + records.get(record + CACHE_LINE);
+    }
+
     void add(FlatKey key, long stamp, ByteBuffer value) {
         int record = end;
         int stampAt = record + KEY + key.bytes.length;

@@ -248,7 +248,6 @@ class RocksRowsTest extends RowsContract {
 
     @Test
     void answersAtOnceForAbsentAndNewKeys() {
-        rows.collect(1);
         assertThat(rows.readAtOnce(KEY, NOW)).isEqualTo(new Rows.Answer(null));
         write(version(KEY, 10, "small"));
         assertThat(rows.readAtOnce(KEY, NOW)).isEqualTo(new Rows.Answer(version(KEY, 10, "small")));
