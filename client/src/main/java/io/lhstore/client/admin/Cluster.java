@@ -41,12 +41,16 @@ final class Cluster {
         return driver.addresses();
     }
 
+    long timeoutMillis() {
+        return driver.timeoutMillis();
+    }
+
     /** An answer other than OK is an error. */
     CompletableFuture<Response> ask(@Nullable String address, Request.Builder request) {
         return ask(address, request.build(), driver.timeoutMillis());
     }
 
-    private CompletableFuture<Response> ask(@Nullable String address, Request request, long timeoutMillis) {
+    CompletableFuture<Response> ask(@Nullable String address, Request request, long timeoutMillis) {
         return driver.submit(engine -> engine.call(address, request, timeoutMillis))
                 .thenApply(response -> {
                     if (response.getCode() != Response.Code.OK) {

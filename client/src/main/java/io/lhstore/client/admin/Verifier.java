@@ -33,6 +33,10 @@ final class Verifier {
     private static final int BUCKETS_AT_ONCE = 8;
     private static final int PAGE_KEYS = 4096;
     private static final int LOOKS = 3;
+
+    /** A node that has lost its replica says to try again, like one that is behind. Only a fresh table tells which. */
+    private static final int FIRST_PATIENCE_MILLIS = 1000;
+
     private static final int LOOK_AGAIN_MILLIS = 500;
 
     private static final class Difference extends Exception {
@@ -77,13 +81,17 @@ final class Verifier {
         Range range = Range.of(bucket.getGroup(), bucket.getLevel());
         ByteString from = Keys.startOf(range.first());
         int looks = 0;
+        long patience = FIRST_PATIENCE_MILLIS;
         while (!from.isEmpty() && range.contains(Keys.position(from))) {
             Survey used = survey;
             try {
-                from = comparePage(used, range, from);
+                from = comparePage(used, range, from, Math.min(patience, cluster.timeoutMillis()));
                 looks = 0;
+                patience = FIRST_PATIENCE_MILLIS;
             } catch (Difference | UnavailableException | RefusedException e) {
-                if (++looks == LOOKS) {
+                if (e instanceof UnavailableException && patience < cluster.timeoutMillis()) {
+                    patience *= 4;
+                } else if (++looks == LOOKS) {
                     problems.put(bucket.getGroup(), Groups.name(bucket.getGroup()) + ": " + e.getMessage());
                     return;
                 }
@@ -101,7 +109,7 @@ final class Verifier {
     }
 
     /** Returns where the next page starts. Pages may end at different keys, so only their common part is compared. */
-    private ByteString comparePage(Survey used, Range range, ByteString from) throws Difference {
+    private ByteString comparePage(Survey used, Range range, ByteString from, long patience) throws Difference {
         int bucket = used.layout().owner(Keys.hash(from));
         List<Member> members = new ArrayList<>();
         for (int id : used.layout().replicas(bucket)) {
@@ -111,11 +119,12 @@ final class Verifier {
             }
             members.add(member);
         }
-        Response leader = Driver.join(cluster.ask(null, scan(from, bucket, 0)));
+        Response leader = Driver.join(cluster.ask(null, scan(from, bucket, 0), patience));
         Map<Integer, CompletableFuture<Response>> replicas = new LinkedHashMap<>();
         for (Member member : members) {
             replicas.put(
-                    member.getId(), cluster.ask(member.getAddress(), scan(from, bucket, leader.getAppliedIndex())));
+                    member.getId(),
+                    cluster.ask(member.getAddress(), scan(from, bucket, leader.getAppliedIndex()), patience));
         }
         ByteString end = leader.getResume();
         for (CompletableFuture<Response> replica : replicas.values()) {
@@ -158,11 +167,12 @@ final class Verifier {
         return end.isEmpty() || Keys.ORDER.compare(key, end) < 0;
     }
 
-    private Request.Builder scan(ByteString from, int bucket, long replicaIndex) {
+    private Request scan(ByteString from, int bucket, long replicaIndex) {
         return Request.newBuilder()
                 .setKey(from)
                 .setTimestamp(timestamp)
                 .setBucket(bucket)
-                .setScan(Request.Scan.newBuilder().setLimit(PAGE_KEYS).setReplicaIndex(replicaIndex));
+                .setScan(Request.Scan.newBuilder().setLimit(PAGE_KEYS).setReplicaIndex(replicaIndex))
+                .build();
     }
 }
