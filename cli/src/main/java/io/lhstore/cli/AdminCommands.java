@@ -120,6 +120,16 @@ final class AdminCommands {
         }
     }
 
+    @Command(name = "undrain", description = "Cancel a drain.", footer = "  lhstore node undrain 4")
+    static final class Undrain extends OnNode {
+        @Override
+        int run(Admin admin) {
+            admin.undrain(id);
+            System.out.println("node " + id + " takes replicas again");
+            return Exit.DONE;
+        }
+    }
+
     @Command(
             name = "remove",
             description = "Give up a dead or drained node. Its replicas are rebuilt elsewhere.",

@@ -2,7 +2,13 @@ package io.lhstore.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.client.Key;
 import io.lhstore.client.Store;
+import io.lhstore.client.admin.Admin;
+import io.lhstore.client.admin.Verification;
+import java.time.Duration;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import io.lhstore.client.admin.Status;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.NodeInfo;
@@ -18,8 +24,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-@Timeout(120)
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class AdminTest {
+    private static final int KEYS = 50_000;
+
     @Test
     void aNodeThatStopsAfterItsFirstAnswerIsPassedOver(@TempDir Path folder) throws IOException {
         try (LocalCluster cluster = LocalCluster.at(folder)
@@ -37,6 +45,31 @@ class AdminTest {
             cluster.resume(1);
             assertThat(status.join().nodes()).map(Status.Node::address).containsExactly(cluster.address(1));
         }
+    }
+
+    /** With this timeout, one wait for a replica that has left would outlast the test. */
+    @Test
+    void verifyFollowsReplicasThatLeaveInADrainAndReturnWhenItIsCancelled(@TempDir Path folder) {
+        try (LocalCluster cluster = LocalCluster.at(folder).up(LocalCluster.Options.forTests().nodes(4).buckets(48));
+                Store store = cluster.builder().timeout(Duration.ofHours(1)).connect()) {
+            store.transact(tx -> {
+                IntStream.range(0, KEYS).forEach(row -> tx.put(Key.of("row" + row), new byte[100]));
+                return null;
+            });
+            Admin admin = store.admin();
+            admin.drain(4);
+            verifyUntil(admin, node -> node.replicas() == 0);
+            admin.undrain(4);
+            verifyUntil(admin, node -> node.replicas() >= 8 && node.leaders() > 0);
+        }
+    }
+
+    private static void verifyUntil(Admin admin, Predicate<Status.Node> lastNode) {
+        do {
+            Verification verification = admin.verify();
+            assertThat(verification.problems()).isEmpty();
+            assertThat(verification.keys()).isEqualTo(KEYS);
+        } while (!lastNode.test(admin.status().nodes().getLast()));
     }
 
     private static void answerUntilAskedForTheTable(Caller client) throws IOException {

@@ -7,6 +7,7 @@ import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.World;
 import java.util.List;
+import java.util.Optional;
 
 /** Adds, drains and removes nodes under load, and moves the oracle on as a restore does. None of this is a fault. */
 final class Operator {
@@ -54,12 +55,16 @@ final class Operator {
                         && (mayRemove(any) || any.getState() == Member.State.DOWN))
                 .findFirst()
                 .orElseGet(() -> dice.pick(members));
+        Optional<Member> draining = members.stream().filter(any -> any.getState() == Member.State.DRAINING).findFirst();
         int choice = dice.between(1, 10);
         if (choice <= 4 && cluster.hosts().size() < scenario.nodes().size() + MOST_ADDED) {
             cluster.world.note(cluster.add(Member.Role.ANY).name(), "nodes added");
         } else if (choice == 10) {
             long ahead = Timestamps.ofMillis(asked.clock().wallMillis() + dice.scaled(1, 100_000));
             cluster.admin(asked, AdminRequest.newBuilder().setAdvanceOracle(ahead));
+        } else if (choice == 9 && draining.isPresent()) {
+            cluster.world.note("operator", "drains cancelled");
+            cluster.admin(asked, AdminRequest.newBuilder().setUndrain(draining.get().getId()));
         } else if (mayRemove(member)) {
             cluster.world.note("operator", "removals asked for");
             cluster.admin(asked, AdminRequest.newBuilder().setRemove(member.getId()));

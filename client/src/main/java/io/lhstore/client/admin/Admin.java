@@ -170,6 +170,18 @@ public final class Admin {
     }
 
     /**
+     * Cancels a drain. Moves that have begun finish, and the balancer then refills the node.
+     *
+     * @throws RefusedException if the node has been removed
+     */
+    public void undrain(int id) {
+        change(
+                id,
+                member -> member.getState() != Member.State.DRAINING && !member.getLeaving(),
+                AdminRequest.newBuilder().setUndrain(id));
+    }
+
+    /**
      * Gives a node up. Its replicas are rebuilt elsewhere at once, and only then is it gone for good.
      *
      * @return false if they are still being rebuilt at the deadline; the removal then finishes by itself

@@ -78,7 +78,7 @@ public final class Controller {
         return Math.min(roster.oldestView(), layout.version());
     }
 
-    /** Drain and remove. OK means that a coming change will show it, unless this leader is deposed first. */
+    /** Drain, undrain and remove. OK means that a coming change will show it, unless this leader is deposed first. */
     public Response.Builder onAdmin(AdminRequest request) {
         if (!plan.ready()) {
             return Response.newBuilder().setCode(Response.Code.RETRY).setDetail("the control group has a new leader");

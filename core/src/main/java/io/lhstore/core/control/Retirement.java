@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** An operator's drain and remove, and the reasons to refuse them. */
+/** An operator's drain, undrain and remove, and the reasons to refuse them. */
 final class Retirement {
     private final Plan plan;
     private final Roster roster;
@@ -30,13 +30,21 @@ final class Retirement {
     /** Returns why the request is refused, or null once it is granted. */
     @Nullable
     String grant(AdminRequest request) {
-        int id = request.hasDrain() ? request.getDrain() : request.getRemove();
+        int id = switch (request.getActionCase()) {
+            case DRAIN -> request.getDrain();
+            case UNDRAIN -> request.getUndrain();
+            default -> request.getRemove();
+        };
         Host host = roster.find(id);
         if (host == null) {
             return "there is no node " + Integer.toUnsignedString(id);
         }
         if (host.removed() || host.member.getLeaving()) {
-            return request.hasDrain() ? "node " + id + " has been removed" : null;
+            return request.hasRemove() ? null : "node " + id + " has been removed";
+        }
+        if (request.hasUndrain()) {
+            roster.setState(host, host.live ? Member.State.UP : Member.State.DOWN);
+            return null;
         }
         if (request.hasDrain() && host.retired()) {
             return null;
