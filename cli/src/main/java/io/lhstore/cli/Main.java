@@ -81,7 +81,7 @@ public final class Main {
         CommandLine node = program.getSubcommands().get("node");
         if (node != null) {
             node.addSubcommand(new AdminCommands.Drain())
-.addSubcommand(new AdminCommands.Undrain())
+                    .addSubcommand(new AdminCommands.Undrain())
                     .addSubcommand(new AdminCommands.Remove())
                     .addSubcommand(new AdminCommands.Trust());
         }

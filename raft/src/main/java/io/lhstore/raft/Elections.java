@@ -1,5 +1,6 @@
 package io.lhstore.raft;
 
+import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.RaftMessage.Kind;
 import java.util.random.RandomGenerator;
@@ -44,7 +45,19 @@ final class Elections {
     void heardLeader() {
         withdraw();
         leaderHeardAt = host.now();
-        postpone();
+        // A transaction waits for the slowest election among its buckets, so the first try is not left to chance.
+        long spread = tuning.electionMillis() / 4;
+        campaignAt = host.now() + tuning.electionMillis() + (isHeir() ? 0 : spread + random.nextLong(spread + 1));
+    }
+
+    /** The groups of one leader have different heirs, who so share its load. */
+    private boolean isHeir() {
+        Configuration configuration = log.configuration();
+        int voters = configuration.getVotersCount();
+        int leader = configuration.getVotersList().indexOf(raft.leaderId());
+        return voters > 1
+                && configuration.getVoters((leader + 1 + Math.floorMod(raft.group(), voters - 1)) % voters)
+                        == raft.self();
     }
 
     void campaign(boolean preVote) {
@@ -67,8 +80,7 @@ final class Elections {
         host.afterSync(() -> {
             if (candidate == campaign) {
                 // A pre-vote disturbs nobody and needs no disk, so it is repeated sooner.
-                long wait = preVote ? tuning.heartbeatMillis() : tuning.electionMillis() / 3;
-                campaignAt = host.now() + wait + random.nextLong(2 * wait + 1);
+                retryAfter(preVote ? tuning.heartbeatMillis() : tuning.electionMillis() / 3);
                 for (int voter : log.configuration().getVotersList()) {
                     if (voter != raft.self()) {
                         host.send(voter, request);
@@ -105,14 +117,25 @@ final class Elections {
             host.send(from, raft.message(Kind.NEWER_TERM).build());
         } else if (isAsCurrent(message)) {
             host.send(from, grant(Kind.PRE_VOTED, message).build());
+        } else if (raft.leaderId() != 0) {
+            // Both miss the leader, and this one has the longer log.
+            makeDue();
         }
     }
 
-    void answerVote(int from, RaftMessage message) {
+    /** @param deposed whether this request has just ended this replica's lead */
+    void answerVote(int from, RaftMessage message, boolean deposed) {
         if (isAsCurrent(message) && raft.voteFor(from)) {
             postpone();
             raft.sendAfterSync(from, grant(Kind.VOTED, message));
+        } else if (deposed) {
+            // A successor that was told too late has fallen behind again, and is likely to lose.
+            retryAfter(tuning.heartbeatMillis());
         }
+    }
+
+    private void retryAfter(long wait) {
+        campaignAt = host.now() + wait + random.nextLong(2 * wait + 1);
     }
 
     private RaftMessage.Builder grant(Kind kind, RaftMessage request) {

@@ -22,6 +22,9 @@ public interface Host {
     /** The leader can't bring this replica up to date from its log. Repeated until that changes. */
     void snapshotNeeded(int node);
 
+    /** For about how many of the groups that this node leads {@link Leader#forEachLagging} names that one. */
+    int groupsLaggingOn(int node);
+
     /** False while the node should leave leading to others, as when its disk hangs. */
     boolean fitToLead();
 }

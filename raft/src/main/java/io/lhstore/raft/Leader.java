@@ -9,12 +9,13 @@ import io.lhstore.protocol.wire.RaftMessage.Kind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's role for one term that it won. Nothing leaves until {@link Raft#flush}. */
 public final class Leader {
-    /** Appends of full size that may be unacknowledged by one replica. */
+    /** Appends of full size that may be unacknowledged by one replica, or by all of a node's that lag. */
     private static final int WINDOW = 8;
 
     private final Raft raft;
@@ -96,6 +97,15 @@ public final class Leader {
         return progress == self
                 ? raft.isProven()
                 : progress.proven && !progress.probing && !isSilent(progress) && progress.sent >= raft.commit();
+    }
+
+    /** Names the replicas that still have to be sent committed entries. */
+    public void forEachLagging(IntConsumer node) {
+        for (Progress follower : followers) {
+            if ((follower.probing ? follower.match : follower.sent) < raft.commit()) {
+                node.accept(follower.node);
+            }
+        }
     }
 
     /** Keeps the entries that this replica will need after a snapshot of the applied state. */
@@ -313,11 +323,15 @@ public final class Leader {
     }
 
     private void sendEntries(Progress follower) {
-        int batch = raft.tuning().appendBytes();
+        long window = (long) WINDOW * raft.tuning().appendBytes();
+        if (follower.sent < raft.commit()) {
+            window = Math.ceilDiv(window, Math.max(1, host.groupsLaggingOn(follower.node)));
+        }
+        long batch = Math.min(raft.tuning().appendBytes(), window);
         follower.probing |= follower.sent < log.base();
         while (!follower.probing
                 && follower.sent < log.last()
-                && log.bytes(follower.match, follower.sent) < (long) WINDOW * batch) {
+                && log.bytes(follower.inFlightAfter, follower.sent) < window) {
             long through = follower.sent + 1;
             while (through < log.last() && log.bytes(follower.sent, through + 1) <= batch) {
                 through++;

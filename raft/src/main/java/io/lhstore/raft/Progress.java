@@ -18,6 +18,9 @@ final class Progress {
     /** The last index sent, or the one being probed. */
     long sent;
 
+    /** The entries after this one, through {@link #sent}, are on their way. */
+    long inFlightAfter;
+
     /** Where the logs agree is unknown, so only empty appends go out. */
     boolean probing;
 
@@ -33,6 +36,7 @@ final class Progress {
     Progress(int node, long sent, long needsAfter, long now) {
         this.node = node;
         this.sent = sent;
+        this.inFlightAfter = sent;
         this.needsAfter = needsAfter;
         this.heardAt = now;
     }
@@ -44,6 +48,7 @@ final class Progress {
         }
         proven = whileProven;
         needsAfter = match;
+        inFlightAfter = match;
     }
 
     void confirmed(long id, boolean whileProven) {

@@ -248,11 +248,12 @@ public final class Raft {
             }
             return;
         }
+        boolean wasLeading = leading != null;
         adopt(message.getTerm());
         switch (kind) {
             case APPEND -> follower.append(from, message);
             case CONFIRM -> follower.confirm(from, message);
-            case VOTE -> elections.answerVote(from, message);
+            case VOTE -> elections.answerVote(from, message, wasLeading && leading == null);
             case VOTED -> elections.countVote(from, message, false);
             case TAKE_OVER -> takeOver();
             case APPENDED, REFUSED, NEED_SNAPSHOT, CONFIRMED -> {
@@ -314,6 +315,10 @@ public final class Raft {
 
     boolean isHollow() {
         return hollow;
+    }
+
+    int group() {
+        return group;
     }
 
     int self() {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** Orders too rare for the simulation. Replica 1 has just won term 3, and has an entry of term 2 that is not committed. */
 class LeaderTest {
+    private SimulatedReplica replica;
     private Raft raft;
 
     @BeforeEach
@@ -24,8 +25,7 @@ class LeaderTest {
                         .setConfiguration(Configuration.newBuilder().addAllVoters(List.of(1, 2, 3))))
                 .addEntries(LogEntry.newBuilder().setTerm(2))
                 .build();
-        SimulatedReplica replica =
-                new SimulatedReplica(1, new SimulatedReplica.Disk(state, false), new RaftSimulation(0, false));
+        replica = new SimulatedReplica(1, new SimulatedReplica.Disk(state, false), new RaftSimulation(0, false));
         raft = replica.raft;
         raft.trust();
         raft.takeOver();
@@ -50,6 +50,16 @@ class LeaderTest {
                 2,
                 answer(Kind.APPENDED).setProven(false).setIndex(1).setCommit(1).build());
         assertThat(raft.commit()).isEqualTo(1);
+    }
+
+    @Test
+    void aLeaderDeposedByACandidateThatIsBehindDoesNotWaitOutTheElectionTime() {
+        raft.receive(2, answer(Kind.VOTE).setTerm(4).setLogTerm(2).setIndex(1).build());
+        replica.clock += SimulatedReplica.TUNING.electionMillis() / 2;
+        raft.tick();
+        replica.sync(Integer.MAX_VALUE);
+        raft.receive(3, answer(Kind.PRE_VOTED).setTerm(5).setBoot(raft.boot()).build());
+        assertThat(raft.term()).isEqualTo(5);
     }
 
     private static RaftMessage.Builder answer(Kind kind) {

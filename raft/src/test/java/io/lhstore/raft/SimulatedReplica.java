@@ -191,6 +191,11 @@ final class SimulatedReplica implements Host {
     }
 
     @Override
+    public int groupsLaggingOn(int node) {
+        return node;
+    }
+
+    @Override
     public boolean fitToLead() {
         return fit;
     }

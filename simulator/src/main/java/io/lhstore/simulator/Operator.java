@@ -55,7 +55,9 @@ final class Operator {
                         && (mayRemove(any) || any.getState() == Member.State.DOWN))
                 .findFirst()
                 .orElseGet(() -> dice.pick(members));
-        Optional<Member> draining = members.stream().filter(any -> any.getState() == Member.State.DRAINING).findFirst();
+        Optional<Member> draining = members.stream()
+                .filter(any -> any.getState() == Member.State.DRAINING)
+                .findFirst();
         int choice = dice.between(1, 10);
         if (choice <= 4 && cluster.hosts().size() < scenario.nodes().size() + MOST_ADDED) {
             cluster.world.note(cluster.add(Member.Role.ANY).name(), "nodes added");
@@ -64,7 +66,8 @@ final class Operator {
             cluster.admin(asked, AdminRequest.newBuilder().setAdvanceOracle(ahead));
         } else if (choice == 9 && draining.isPresent()) {
             cluster.world.note("operator", "drains cancelled");
-            cluster.admin(asked, AdminRequest.newBuilder().setUndrain(draining.get().getId()));
+            cluster.admin(
+                    asked, AdminRequest.newBuilder().setUndrain(draining.get().getId()));
         } else if (mayRemove(member)) {
             cluster.world.note("operator", "removals asked for");
             cluster.admin(asked, AdminRequest.newBuilder().setRemove(member.getId()));

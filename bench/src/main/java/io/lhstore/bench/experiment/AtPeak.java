@@ -18,6 +18,9 @@ abstract class AtPeak extends Experiment {
     @Override
     final void conduct(Lab lab) {
         Crawl crawl = lab.loadedCrawl(Dataset.crawl(pages));
+        if (knownPeak != null) {
+            lab.warmUp(crawl);
+        }
         disturb(lab, crawl, knownPeak == null ? lab.findPeak(crawl) : knownPeak);
         lab.score.include(crawl.audit(true));
     }

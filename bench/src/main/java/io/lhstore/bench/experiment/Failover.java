@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** {@code bench failover}. */
 @Command(name = "failover", description = "Kills and pauses a bucket leader's node and the oracle's, at 70%% of peak.")
@@ -20,16 +21,24 @@ public final class Failover extends AtPeak {
     /** p99 counts as back from the first of this many good seconds in a row. */
     private static final int GOOD_SECONDS = 3;
 
-    @Override
-    void disturb(Lab lab, Crawl crawl, double peak) {
-        for (boolean kill : List.of(false, true)) {
-            for (boolean oracle : List.of(false, true)) {
-                fail(lab, lab.startLoad(crawl, SHARE_OF_PEAK * peak), kill, oracle);
-            }
-        }
+    enum Fault {
+        PAUSE_LEADER,
+        PAUSE_ORACLE,
+        KILL_LEADER,
+        KILL_ORACLE
     }
 
-    private static void fail(Lab lab, Run load, boolean kill, boolean oracle) {
+    @Option(names = "--faults", split = ",", paramLabel = "FAULT", description = "Some of them, in this order.")
+    private List<Fault> faults = List.of(Fault.values());
+
+    @Override
+    void disturb(Lab lab, Crawl crawl, double peak) {
+        faults.forEach(fault -> fail(lab, lab.startLoad(crawl, SHARE_OF_PEAK * peak), fault));
+    }
+
+    private static void fail(Lab lab, Run load, Fault fault) {
+        boolean kill = fault == Fault.KILL_LEADER || fault == Fault.KILL_ORACLE;
+        boolean oracle = fault == Fault.PAUSE_ORACLE || fault == Fault.KILL_ORACLE;
         String name = (kill ? "kill " : "pause ") + (oracle ? "the oracle's node" : "a leader's node");
         Status before = lab.admin.status();
         Status.Node victim = before.nodes().stream()

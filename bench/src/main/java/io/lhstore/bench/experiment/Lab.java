@@ -34,6 +34,7 @@ import java.util.stream.IntStream;
 final class Lab implements AutoCloseable {
     private static final int CLIENTS = 2;
     private static final int WARM_UP = 10;
+    private static final int WARM_UP_CONCURRENCY = 512;
     private static final int PEAK_SECONDS = 5;
     private static final double POLL = 0.25;
     private static final int NOTE_EVERY_POLLS = 40;
@@ -95,6 +96,11 @@ final class Lab implements AutoCloseable {
 
     RateSearch runner(Operation operation) {
         return new RateSearch(operation, serverCpu(), RateSearch.P99_LIMIT, random().nextLong(), score::note);
+    }
+
+    /** Open-loop load on cold code would start with a backlog. */
+    void warmUp(Operation operation) {
+        runner(operation).run(Plan.closed(WARM_UP_CONCURRENCY, 0, WARM_UP, random().nextLong()));
     }
 
     /** The highest rate that keeps p99 within the limit. */

@@ -146,7 +146,7 @@ public final class Node {
                 .setBuckets(context.layout.buckets())
                 .setTableVersion(context.layout.version())
                 .setDiskFull(admission.isDiskFull())
-                .setStrained(admission.isStrained())
+                .setStrained(admission.isStrained() || replicas.isSettling())
                 .setHurried(context.hurry.isOn());
     }
 

@@ -22,7 +22,10 @@ import java.util.List;
 final class Mover {
     private final Context context;
     private final Replicas replicas;
+    /** By group. */
     private final Int2LongMap nextHandOver = new Int2LongOpenHashMap();
+    /** By successor. */
+    private final Int2LongMap nextBusyHandOver = new Int2LongOpenHashMap();
 
     Mover(Context context, Replicas replicas) {
         this.context = context;
@@ -61,6 +64,12 @@ final class Mover {
         return placement != null && placement.getConfigIndex() >= configurationIndex && !names(placement);
     }
 
+    /** Whether the table lists this node for the group, and not just as the target of a move. */
+    boolean isHome(int group) {
+        Placement placement = context.layout.placement(group);
+        return placement != null && placement.getReplicasList().contains(context.self());
+    }
+
     private boolean names(Placement placement) {
         return Layout.names(placement, context.self());
     }
@@ -84,9 +93,15 @@ final class Mover {
             split(replica);
         } else if (wanted.getFirst() != context.self()
                 && leader.isHealthy(wanted.getFirst())
-                && !context.peers.isStrained(wanted.getFirst(), context.now())) {
+                && isReady(wanted.getFirst(), replica)) {
             handOver(replica, leader, placement, wanted.getFirst());
         }
+    }
+
+    /** Groups in use go one at a time, so that the successor can say when it has enough to do. */
+    private boolean isReady(int successor, Replica replica) {
+        return !context.peers.isStrained(successor, context.now())
+                && (!replicas.isBusy(replica) || context.now() >= nextBusyHandOver.get(successor));
     }
 
     private void shrink(Replica replica, Leader leader, Placement placement, List<Integer> wanted) {
@@ -146,6 +161,7 @@ final class Mover {
             reconfigure(replica, leader, placement, configuration.getVotersList(), List.of());
         } else if (context.now() >= nextHandOver.get(replica.group()) && !awaitsFence(placement)) {
             nextHandOver.put(replica.group(), context.now() + 3 * context.settings.get(Setting.ELECTION_MILLIS));
+            nextBusyHandOver.put(successor, context.now() + context.settings.get(Setting.HEARTBEAT_MILLIS));
             context.count(Counter.LEADER_TRANSFERS);
             replica.pause();
             leader.handOver(successor);

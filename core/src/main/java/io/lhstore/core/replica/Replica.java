@@ -52,7 +52,7 @@ public final class Replica {
         this.group = group;
         this.replicas = replicas;
         this.context = context;
-        ReplicaHost host = new ReplicaHost(this, context, replicas.sender);
+        ReplicaHost host = new ReplicaHost(this, context, replicas);
         raft = new Raft(group, context.self(), state, true, host, replicas.tuning, context.random);
     }
 

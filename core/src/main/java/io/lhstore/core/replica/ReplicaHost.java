@@ -8,7 +8,7 @@ import io.lhstore.raft.Host;
 import java.util.List;
 
 /** Lends one replica's Raft the node's clock, frames and log. */
-record ReplicaHost(Replica replica, Context context, SnapshotSender snapshots) implements Host {
+record ReplicaHost(Replica replica, Context context, Replicas replicas) implements Host {
     @Override
     public long now() {
         return context.now();
@@ -41,7 +41,12 @@ record ReplicaHost(Replica replica, Context context, SnapshotSender snapshots) i
 
     @Override
     public void snapshotNeeded(int node) {
-        snapshots.start(replica, node);
+        replicas.sender.start(replica, node);
+    }
+
+    @Override
+    public int groupsLaggingOn(int node) {
+        return replicas.laggingByNode.get(node);
     }
 
     @Override

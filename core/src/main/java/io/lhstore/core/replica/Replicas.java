@@ -11,7 +11,9 @@ import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.RaftState;
 import io.lhstore.protocol.wire.SnapshotAck;
 import io.lhstore.protocol.wire.SnapshotPart;
+import io.lhstore.raft.Leader;
 import io.lhstore.raft.Tuning;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -31,10 +33,16 @@ import org.jspecify.annotations.Nullable;
 public final class Replicas {
     private static final long SMALL_TAIL_BYTES = 64 << 10;
 
+    /** A process takes over its first few groups one at a time. */
+    private static final int COLD_TAKE_OVERS = 3;
+
     final Machine.Loader loader;
     final Tuning tuning;
     final SnapshotSender sender;
     final Mover mover;
+
+    /** As of the last heartbeat. */
+    final Int2IntOpenHashMap laggingByNode = new Int2IntOpenHashMap();
 
     private final Context context;
     private final SnapshotReceiver receiver;
@@ -51,6 +59,8 @@ public final class Replicas {
     private final Set<Replica> busy = new LinkedHashSet<>();
 
     private long routeChanges;
+    private long settlingUntil;
+    private int takeOvers;
 
     public Replicas(Context context, Machine.Loader loader) {
         this.context = context;
@@ -101,7 +111,15 @@ public final class Replicas {
         // A disk that can't keep up slows its groups down: the leader sends these entries again.
         boolean congested = message.getEntriesCount() > 0 && context.backlogBytes() > backlogLimit;
         if (!congested && message.getGroup() >= Groups.ORACLE) {
-            obtain(message.getGroup()).receive(from, message);
+            Replica replica = obtain(message.getGroup());
+            replica.receive(from, message);
+            boolean behind = message.getKind() == RaftMessage.Kind.APPEND
+                    && message.getCommit() > replica.raft().lastIndex()
+                    && mover.isHome(replica.group());
+            boolean cold = message.getKind() == RaftMessage.Kind.TAKE_OVER && takeOvers++ < COLD_TAKE_OVERS;
+            if (behind || cold) {
+                settlingUntil = context.now() + tuning.electionMillis();
+            }
         }
     }
 
@@ -131,6 +149,22 @@ public final class Replicas {
         }
         receiver.tick();
         limitTails();
+        countLagging();
+    }
+
+    private void countLagging() {
+        laggingByNode.clear();
+        for (Replica replica : all) {
+            Leader leader = replica.raft().leading();
+            if (leader != null) {
+                leader.forEachLagging(node -> laggingByNode.addTo(node, 1));
+            }
+        }
+    }
+
+    /** Whether more to lead would come too soon: replicas are catching up, or the code that leads is still cold. */
+    public boolean isSettling() {
+        return context.now() < settlingUntil;
     }
 
     public boolean hasWork() {
@@ -222,6 +256,10 @@ public final class Replicas {
             }
             byFirstPosition.put(range.first(), replica);
         }
+    }
+
+    boolean isBusy(Replica replica) {
+        return busy.contains(replica);
     }
 
     void tickOften(Replica replica) {

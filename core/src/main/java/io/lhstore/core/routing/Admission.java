@@ -32,9 +32,10 @@ public final class Admission {
         return diskFull;
     }
 
-    /** A new leader serves only once its rows are written, and slowly while its code is cold. */
+    /** A new leader serves only once its rows are written, and slowly while its code is cold or old frames fill its sockets. */
     public boolean isStrained() {
-        return context.now() < warmUpMillis || context.backlogBytes() > Math.max(backlogLimit / 16, IDLE_BACKLOG_BYTES);
+        return context.now() < context.clock.resumedAt() + warmUpMillis
+                || context.backlogBytes() > Math.max(backlogLimit / 16, IDLE_BACKLOG_BYTES);
     }
 
     public void observeFreeSpace(long bytes) {

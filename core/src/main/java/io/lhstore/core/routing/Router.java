@@ -184,11 +184,17 @@ public final class Router {
             }
         }
         int leader = directory.leaderOf(call.group);
-        if (leader == 0) {
+        if (leader == 0 || (leader != context.self() && mayBeAbandoned(call))) {
             call.reply(Code.RETRY, Waits.explain(call.group, replica));
         } else if (leader != context.self()) {
             forward(call, leader);
         }
+    }
+
+    /** What piled up during a pause has been sent elsewhere since, and would only be done twice. */
+    private boolean mayBeAbandoned(RoutedCall call) {
+        long resumedAt = context.clock.resumedAt();
+        return call.source == Source.CLIENT && resumedAt > 0 && call.arrivedAt < resumedAt + silenceMillis;
     }
 
     private void reroute(RoutedCall call) {

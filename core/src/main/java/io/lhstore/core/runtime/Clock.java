@@ -2,10 +2,13 @@ package io.lhstore.core.runtime;
 
 /** The node's own time. It counts ticks, so a node that was paused does not take the pause for others' silence. */
 public final class Clock {
+    private static final int PAUSE_STEPS = 7;
+
     private final long longestStep;
     private long lastTick = Long.MIN_VALUE;
     private long now;
     private long wall;
+    private long resumedAt;
 
     Clock(long longestStep) {
         this.longestStep = longestStep;
@@ -14,6 +17,9 @@ public final class Clock {
     public void tick(long monotonicMillis, long wallMillis) {
         if (lastTick != Long.MIN_VALUE) {
             now += Math.clamp(monotonicMillis - lastTick, 0, longestStep);
+            if (monotonicMillis - lastTick > PAUSE_STEPS * longestStep) {
+                resumedAt = now;
+            }
         }
         lastTick = monotonicMillis;
         wall = wallMillis;
@@ -22,6 +28,11 @@ public final class Clock {
     /** Milliseconds since the node started. */
     public long now() {
         return now;
+    }
+
+    /** When the node last went on after a pause long enough to cost it what it led, or 0. */
+    public long resumedAt() {
+        return resumedAt;
     }
 
     /** Unix milliseconds, which may jump either way. */

@@ -1,0 +1,91 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.MILLI;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.wire.PeerMessage;
+import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.world.Host;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What a node's going and coming back may cost the others. */
+class ReturnFaultsTest extends Script {
+    private static final int BUCKETS = 12;
+
+    @Test
+    void everyBucketOfADeadNodeIsLedAgainAtTheFirstHeartbeatAfterTheElectionTime() {
+        start(3, 4 * BUCKETS);
+        Host dead = leader(0);
+        dead.crash();
+        world.run((settings.get(Setting.ELECTION_MILLIS) + settings.get(Setting.HEARTBEAT_MILLIS) + 20) * MILLI);
+
+        assertThat(IntStream.range(0, 4 * BUCKETS))
+                .allMatch(bucket -> cluster.leader(bucket).isPresent());
+        dead.start();
+    }
+
+    @Test
+    void aNodeLeadsNothingWhileAnyOfItsReplicasIsBehind() {
+        start(3, BUCKETS);
+        put(keyIn(1, BUCKETS, "k"), "missed");
+        Host returned = leader(0);
+        Hold<PeerMessage> snapshot = hold(
+                        PeerMessage.class, message -> message.getSnapshotPart().getGroup() == 1)
+                .to(returned.port());
+        restartEmpty(returned);
+        seconds(8);
+        assertThat(replica(returned, 0).orElseThrow().getProven()).isTrue();
+        assertThat(returned.inspect().getLeadsList()).isEmpty();
+
+        snapshot.release();
+        eventually("it leads again", () -> leader(0).equals(returned));
+    }
+
+    @Test
+    void allTheGroupsThatLagOnANodeShareOneWindow() {
+        int batch = 4096;
+        settings = settings.with(Setting.BATCH_BYTES, batch);
+        start(3, BUCKETS);
+        Host returned = leader(0);
+        returned.crash();
+        IntStream.range(0, 60 * BUCKETS).forEach(row -> put("row" + row + "/", ".".repeat(500)));
+        seconds(2);
+        Hold<RaftMessage> appends = hold(RaftMessage.class, message -> message.getEntriesCount() > 0)
+                .to(returned.port());
+        Hold<RaftMessage> refusals = hold(RaftMessage.class, message -> message.getKind() == RaftMessage.Kind.REFUSED)
+                .from(returned.port());
+        returned.start();
+        seconds(1);
+        refusals.release();
+        world.run(20 * MILLI);
+
+        int windowsOfTwoLeaders = 2 * 8 * batch;
+        int lastAppends = BUCKETS * batch;
+        assertThat(appends.caught.stream()
+                        .map(Hold.Caught::message)
+                        .distinct()
+                        .mapToInt(RaftMessage::getSerializedSize)
+                        .sum())
+                .isBetween(batch, windowsOfTwoLeaders + lastAppends);
+        appends.release();
+    }
+
+    @Test
+    void requestsThatPiledUpInAPauseAreSentBackAndNotForwarded() {
+        start(3, 1);
+        put("k/", "value");
+        Host paused = leader(0);
+        long snapshot = timestamp();
+        Runnable resume = paused.pause();
+        CompletableFuture<Response> answer = ask(paused, getAt("k/", snapshot));
+        seconds(3);
+        resume.run();
+
+        assertThat(await(answer).getCode()).isEqualTo(Response.Code.RETRY);
+        assertThat(answer.join().getRoute().getLeader()).isEqualTo(id(leader(0)));
+    }
+}
