@@ -5,11 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.client.Key;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Admin;
-import io.lhstore.client.admin.Verification;
-import java.time.Duration;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import io.lhstore.client.admin.Status;
+import io.lhstore.client.admin.Verification;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request;
@@ -19,7 +16,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,7 +50,8 @@ class AdminTest {
     /** With this timeout, one wait for a replica that has left would outlast the test. */
     @Test
     void verifyFollowsReplicasThatLeaveInADrainAndReturnWhenItIsCancelled(@TempDir Path folder) {
-        try (LocalCluster cluster = LocalCluster.at(folder).up(LocalCluster.Options.forTests().nodes(4).buckets(48));
+        try (LocalCluster cluster = LocalCluster.at(folder)
+                        .up(LocalCluster.Options.forTests().nodes(4).buckets(48));
                 Store store = cluster.builder().timeout(Duration.ofHours(1)).connect()) {
             store.transact(tx -> {
                 IntStream.range(0, KEYS).forEach(row -> tx.put(Key.of("row" + row), new byte[100]));

@@ -30,11 +30,8 @@ final class Retirement {
     /** Returns why the request is refused, or null once it is granted. */
     @Nullable
     String grant(AdminRequest request) {
-        int id = switch (request.getActionCase()) {
-            case DRAIN -> request.getDrain();
-            case UNDRAIN -> request.getUndrain();
-            default -> request.getRemove();
-        };
+        // The two that are not set read as 0.
+        int id = request.getDrain() | request.getUndrain() | request.getRemove();
         Host host = roster.find(id);
         if (host == null) {
             return "there is no node " + Integer.toUnsignedString(id);
