@@ -147,6 +147,11 @@ final class Database {
         }
     }
 
+    /** Old versions count too. */
+    long estimateKeys() throws RocksDBException {
+        return rocks.getLongProperty("rocksdb.estimate-num-keys");
+    }
+
     Map<String, Long> metrics() throws RocksDBException {
         Map<String, String> levels = rocks.getMapProperty(versions, "rocksdb.cfstats");
         long flushed = writtenBytes(levels, "L0");

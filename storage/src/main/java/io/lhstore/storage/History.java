@@ -50,6 +50,15 @@ final class History implements AutoCloseable {
         return newest(key, false);
     }
 
+    boolean isCached(FlatKey key) {
+        return cache.get(key, false) != null;
+    }
+
+    /** Taken before a lookup, this stays the same only as long as its result holds, outside a write. */
+    int ticket(FlatKey key) {
+        return cache.ticket(key);
+    }
+
     /** Brings what {@link #written} will need into the processor's cache. The result means nothing. */
     long touch(FlatKey key) {
         return filter.touch(key) + cache.touch(key);

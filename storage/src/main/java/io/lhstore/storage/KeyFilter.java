@@ -27,7 +27,7 @@ final class KeyFilter {
     KeyFilter(Database database) throws RocksDBException {
         this.database = database;
         words = new AtomicLongArray((int) (database.tuning.keyFilterBytes / Long.BYTES));
-        if (database.rocks.getLongProperty("rocksdb.estimate-num-keys") < (long) KEYS_PER_WORD * words.length()) {
+        if (database.estimateKeys() < (long) KEYS_PER_WORD * words.length()) {
             cursor = new byte[0];
         }
         // A young node is not asked to collect for a while, and has few keys.

@@ -62,7 +62,7 @@ final class RocksRows implements Rows, AutoCloseable {
         writer = new RowWriter(database, staging, values, history, clears, sample);
         scans = new Scans(database, staging, clears, history, writer);
         collector = new Collector(database, writer, history);
-        cleaner = new ValueCleaner(values, history, writer, sample, disk);
+        cleaner = new ValueCleaner(database, values, history, writer, sample, disk);
         compactor = new Compactor(database, writer, sample);
     }
 
@@ -189,6 +189,7 @@ final class RocksRows implements Rows, AutoCloseable {
         metrics.put("rows_value_file_bytes", values.bytes());
         metrics.put("rows_value_written_bytes_total", values.bytesWritten());
         metrics.put("rows_value_moved_bytes_total", cleaner.bytesMoved());
+        metrics.put("rows_value_surveys_total", cleaner.surveysBegun());
         return metrics;
     }
 

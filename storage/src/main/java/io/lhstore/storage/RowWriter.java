@@ -165,12 +165,19 @@ final class RowWriter {
         staging.active().add(new FlatKey(note), nextStamp(0), value.clear().flip());
     }
 
-    /** Writes a large version again under a new stamp, which moves its value, if it is still the key's newest. */
-    synchronized void move(Version version, long itsStamp) throws RocksDBException {
-        Stored newest = history.peek(version.key());
-        if (newest != null && newest.stamp() == itsStamp) {
-            stage(new FlatKey(version.key()), version);
+    /**
+     * Writes a large version again under a new stamp, which moves its value, if it is still the key's newest. It was
+     * when the ticket was taken.
+     */
+    synchronized void move(Version version, long itsStamp, int ticket) throws RocksDBException {
+        FlatKey key = new FlatKey(version.key());
+        if (history.ticket(key) != ticket) {
+            Stored newest = history.peek(version.key());
+            if (newest == null || newest.stamp() != itsStamp) {
+                return;
+            }
         }
+        stage(key, version);
     }
 
     /** On return the file takes no more values, and a lookup finds the version of each one that it holds. */

@@ -3,7 +3,9 @@ package io.lhstore.storage;
 import io.lhstore.core.io.RowChange.Version;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.rocksdb.RocksDBException;
@@ -18,6 +20,10 @@ final class ValueCleaner {
     private static final int READ_BYTES = 256 << 10;
     private static final long SLACK_BYTES = 1 << 20;
 
+    /** A lookup in RocksDB costs about as much as a survey does for this many keys. */
+    private static final int KEYS_PER_LOOKUP = 64;
+
+    private final Database database;
     private final ValueLog values;
     private final History history;
     private final RowWriter writer;
@@ -29,8 +35,19 @@ final class ValueCleaner {
     private int offset;
 
     private final LongAdder bytesMoved = new LongAdder();
+    private final LongAdder surveysBegun = new LongAdder();
 
-    ValueCleaner(ValueLog values, History history, RowWriter writer, SizeSample sample, Disk disk) {
+    /** The value log's bytes that were not moves, at the last call. */
+    private long lastIntake;
+
+    /** The last survey, and the one before it until the last is done. */
+    private final Deque<Survey> surveys = new ArrayDeque<>();
+
+    /** Lookups in RocksDB that found a value written over, since the last survey. */
+    private long wastedLookups;
+
+    ValueCleaner(Database database, ValueLog values, History history, RowWriter writer, SizeSample sample, Disk disk) {
+        this.database = database;
         this.values = values;
         this.history = history;
         this.writer = writer;
@@ -40,6 +57,10 @@ final class ValueCleaner {
 
     long bytesMoved() {
         return bytesMoved.sum();
+    }
+
+    long surveysBegun() {
+        return surveysBegun.sum();
     }
 
     void clean(long floor) throws RocksDBException {
@@ -55,12 +76,37 @@ final class ValueCleaner {
             // 2.
             long allowed = live + Math.clamp(free / 4, live / 5, 2 * live) + SLACK_BYTES;
             long excess = files.stream().mapToLong(file -> file.length).sum() - offset - allowed;
-            long budget = Math.min(excess, BYTES_PER_CALL);
+            long budget = Math.min(excess, pace(excess));
+            survey(files);
             for (int i = 0; i < files.size() && budget > 0; i++) {
                 budget = clean(files.get(i), budget);
             }
         } catch (IOException e) {
             throw values.failure(e);
+        }
+    }
+
+    /** The excess leaps when the free space does, and working it off at once would take a core from the commits. */
+    private long pace(long excess) {
+        long intake = values.bytesWritten() - bytesMoved();
+        long fresh = Math.max(0, intake - lastIntake);
+        lastIntake = intake;
+        return Math.min(3 * fresh + excess / 128 + READ_BYTES, BYTES_PER_CALL);
+    }
+
+    /** Starts a survey of the older files whenever the lookups that it could have saved have cost as much as one. */
+    private void survey(List<ValueFile> files) throws RocksDBException {
+        Survey last = surveys.peekLast();
+        if (last != null && !last.isDone()) {
+            last.advance();
+            wastedLookups = 0;
+        } else if (surveys.size() > 1) {
+            surveys.removeFirst();
+        } else if (files.size() > 1 && wastedLookups * KEYS_PER_LOOKUP > database.estimateKeys()) {
+            // The drain waits for a write that has its value in one of the files and its version not yet staged.
+            writer.drain();
+            surveys.add(new Survey(database, files.subList(0, files.size() / 2)));
+            surveysBegun.increment();
         }
     }
 
@@ -105,12 +151,19 @@ final class ValueCleaner {
     }
 
     private boolean clean(long address, ValueFile.Entry entry, boolean mayMove) throws RocksDBException {
+        if (surveys.stream().anyMatch(survey -> survey.rulesOut(entry.key(), address))) {
+            return true;
+        }
+        FlatKey key = new FlatKey(entry.key());
+        int ticket = history.ticket(key);
         Stored newest = history.peek(entry.key());
         if (newest == null || !newest.isLarge() || newest.address() != address) {
+            wastedLookups += history.isCached(key) ? 0 : 1;
             return true;
         }
         if (mayMove) {
-            writer.move(new Version(entry.key(), newest.start(), newest.commit(), entry.value()), newest.stamp());
+            writer.move(
+                    new Version(entry.key(), newest.start(), newest.commit(), entry.value()), newest.stamp(), ticket);
             bytesMoved.add(entry.value().size());
         }
         return mayMove;

@@ -43,6 +43,10 @@ final class ValueFile {
         return (long) id << 32 | offset;
     }
 
+    static int idOf(long address) {
+        return (int) (address >>> 32);
+    }
+
     static void encode(long address, ByteString key, ByteString value, ByteBuffer out) {
         int start = out.position();
         out.putInt(0).putInt(key.size()).putInt(value.size());
@@ -75,7 +79,7 @@ final class ValueFile {
     private static int checksum(long address, ByteBuffer record) {
         CRC32C crc = new CRC32C();
         crc.update(record.slice(Integer.BYTES, record.limit() - Integer.BYTES));
-        return (int) crc.getValue() ^ (int) (address >>> 32) * 0x9e3779b9 ^ (int) address;
+        return (int) crc.getValue() ^ idOf(address) * 0x9e3779b9 ^ (int) address;
     }
 
     /** Fills the buffer, or as much of it as the file has, and flips it. */

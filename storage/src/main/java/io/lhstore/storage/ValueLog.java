@@ -291,7 +291,7 @@ final class ValueLog implements AutoCloseable {
     }
 
     private @Nullable ValueFile fileOf(long address) {
-        return files.get((int) (address >>> 32));
+        return files.get(ValueFile.idOf(address));
     }
 
     private Path path(int id) {

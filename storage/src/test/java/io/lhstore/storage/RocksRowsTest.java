@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
@@ -146,6 +147,34 @@ class RocksRowsTest extends RowsContract {
             assertThat(rows.sizes(List.of(Range.ALL))[0]).isCloseTo(4000 * 1117L, withinPercentage(1));
         }
         assertThat(peak).isLessThan(12 * 4000 * 1117L);
+    }
+
+    /** With more keys than the cache holds, the cleaner surveys them, over several calls with writes in between. */
+    @Test
+    void noValueIsLostWhenTheCleanerGoesBySurveys() {
+        int keys = 30_000;
+        long[] commits = new long[keys];
+        IntFunction<Version> newest = i -> version(key("row" + i, ""), commits[i], (i + ":").repeat(i % 2 * 300));
+        Arrays.fill(commits, 10);
+        writeAll(keys, newest::apply);
+        writeAll(60_000, i -> version(key("small" + i, ""), 10, ""));
+        Random random = new Random(1);
+        for (int round = 1; round <= 150; round++) {
+            long commit = round * 100_000L;
+            write(random.ints(0, keys)
+                    .distinct()
+                    .limit(2000)
+                    .mapToObj(i -> {
+                        commits[i] = commit;
+                        return newest.apply(i);
+                    })
+                    .toList());
+            rows.collect(commit);
+        }
+        assertThat(metric("rows_value_surveys_total")).isGreaterThan(1);
+        for (int i = 0; i < keys; i++) {
+            assertThat(rows.read(key("row" + i, ""), NOW)).isEqualTo(newest.apply(i));
+        }
     }
 
     @Test

@@ -33,7 +33,8 @@ class ValueCleanerTest {
             History history = new History(database, staging, clears, values, cache, new KeyFilter(database));
             RowWriter writer = new RowWriter(database, staging, values, history, clears, new SizeSample(NOTHING_SAVED));
             // With a sample of its own, the cleaner acts as one that read the live size just before the write.
-            ValueCleaner cleaner = new ValueCleaner(values, history, writer, new SizeSample(NOTHING_SAVED), disk);
+            ValueCleaner cleaner =
+                    new ValueCleaner(database, values, history, writer, new SizeSample(NOTHING_SAVED), disk);
             assertThat(history.newest(version.key())).isNull();
 
             Thread writing;
