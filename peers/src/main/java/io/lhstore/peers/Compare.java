@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -68,8 +69,12 @@ public final class Compare implements Callable<Integer> {
     @Option(names = "--rate", description = "Run at this rate instead of searching.")
     private Optional<Double> rate = Optional.empty();
 
-    @Option(names = "--concurrency", description = "Run closed loop instead of searching.")
-    private Optional<Integer> concurrency = Optional.empty();
+    @Option(
+            names = "--concurrency",
+            split = ",",
+            description =
+                    "Instead of searching, run closed loop with each of these at once. The fastest counts, whatever its p99.")
+    private List<Integer> concurrencies = List.of();
 
     @Option(names = "--pages")
     private int pages = Dataset.DEFAULT_PAGES;
@@ -132,7 +137,8 @@ public final class Compare implements Callable<Integer> {
             }
         }
         Curves.write(turns, out);
-        log("\nServers on cores %s. Latency against load is in %s.\n%s".formatted(serverCores, out, Table.of(turns)));
+        log("\nServers on cores %s. Latency against load is in %s.\n%s"
+                .formatted(serverCores, out, Table.of(concurrencies.isEmpty() || rate.isPresent(), turns)));
         return turns.stream().allMatch(turn -> turn.verdict().passed()) ? 0 : 1;
     }
 
@@ -198,12 +204,17 @@ public final class Compare implements Callable<Integer> {
         List<RateSearch.Trial> curve = new ArrayList<>();
         Optional<Measurement> best;
         Measurement peak;
-        if (rate.isPresent() || concurrency.isPresent()) {
-            peak = search.run(Plan.closed(
-                    concurrency.orElse(CROWD), warmUp, rate.isPresent() ? SHORT_SECONDS : seconds, seeds.nextLong()));
-            best = Optional.of(
-                            rate.isPresent() ? search.run(Plan.open(rate.get(), 1, seconds, seeds.nextLong())) : peak)
+        if (rate.isPresent()) {
+            peak = search.run(Plan.closed(CROWD, warmUp, SHORT_SECONDS, seeds.nextLong()));
+            best = Optional.of(search.run(Plan.open(rate.get(), 1, seconds, seeds.nextLong())))
                     .filter(run -> run.total().keeps(RateSearch.P99_LIMIT));
+        } else if (!concurrencies.isEmpty()) {
+            peak = search.run(Plan.closed(CROWD, warmUp, seconds, seeds.nextLong()));
+            List<Measurement> runs = new ArrayList<>();
+            for (int atOnce : concurrencies) {
+                runs.add(atOnce == CROWD ? peak : search.run(Plan.closed(atOnce, 1, seconds, seeds.nextLong())));
+            }
+            best = runs.stream().max(Comparator.comparingDouble(Measurement::perSecond));
         } else {
             RateSearch.Result found = search.find(warmUp, seconds);
             curve.addAll(found.trials());

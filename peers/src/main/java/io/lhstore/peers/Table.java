@@ -13,11 +13,12 @@ import java.util.stream.Collectors;
 final class Table {
     private Table() {}
 
-    static String of(List<Turn> turns) {
+    static String of(boolean openLoop, List<Turn> turns) {
         var table = new StringBuilder("""
-            Transactions a second with p99 within %d ms; the ratio is lhstore's, round by round.
+            Transactions a second %s; the ratio is lhstore's, round by round.
                            median    worst  p99 ms  CPU us  ratio (worst) | idle ms  512 at once (p99 ms)
-            """.formatted(RateSearch.P99_LIMIT.toMillis()));
+            """.formatted(
+                openLoop ? "with p99 within " + RateSearch.P99_LIMIT.toMillis() + " ms" : "at the best concurrency"));
         Map<Compare.Job, Map<Compare.Contender, List<Turn>>> grouped = turns.stream()
                 .collect(Collectors.groupingBy(
                         Turn::job,

@@ -9,7 +9,7 @@ import java.util.Optional;
 /**
  * What one system did on one workload in one round.
  *
- * @param best the run at the highest rate that kept p99 within the limit
+ * @param best the run at the highest rate that kept p99 within the limit, or the fastest closed loop
  * @param peak closed loop, 512 at once
  * @param idle one transaction at a time
  * @param curve every open-loop run

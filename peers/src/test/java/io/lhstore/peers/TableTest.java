@@ -13,13 +13,15 @@ import org.junit.jupiter.api.Test;
 class TableTest {
     @Test
     void ratiosPairTheRunsOfOneRound() {
-        String table = Table.of(List.of(
-                turn(Contender.lhstore, 1, 900),
-                turn(Contender.postgres, 1, 100),
-                turn(Contender.lhstore, 2, 600),
-                turn(Contender.postgres, 2, 300),
-                turn(Contender.lhstore, 3, 800),
-                turn(Contender.postgres, 3, 200)));
+        String table = Table.of(
+                true,
+                List.of(
+                        turn(Contender.lhstore, 1, 900),
+                        turn(Contender.postgres, 1, 100),
+                        turn(Contender.lhstore, 2, 600),
+                        turn(Contender.postgres, 2, 300),
+                        turn(Contender.lhstore, 3, 800),
+                        turn(Contender.postgres, 3, 200)));
         assertThat(table)
                 .containsPattern("crawl lhstore +800 +600 ")
                 .containsPattern("crawl postgres +200 +100 .* 4.00 \\( 2.00\\)");
