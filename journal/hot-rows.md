@@ -55,19 +55,44 @@ The price is that a dead holder stalls its row for 1 s, which is less than a dea
 **"One turn is enough."** Rejected on paper: a transaction with two hot keys would be refused at whichever one it did
 not hold, for ever. It takes all its turns in key order (16 at most), which also rules out deadlock.
 
+## Where 512 workers wait
+
+With turns alone, `hot` with 512 at once had a p99 of 1.5 to 1.7 s against a target of 250 ms. We first wrote that a fair
+queue can't meet it. In a closed loop, once the hottest row is the bottleneck, only about 53 workers are anywhere but in its
+queue. A wait is then 460 rounds, and 1.9% of transactions have it. It would take a round of 0.55 ms, with two fsyncs in it.
+
+The arithmetic was right and the conclusion wrong. Little's law fixes the *mean* wait, at 512 over the rate, and says nothing
+about who does the waiting. PostgreSQL's p99 was 49 ms in the same runs because its pool makes everybody wait equally.
+
+| option | verdict |
+|---|---|
+| Serve the newest waiter first | Not built. It meets the figure by making half of the hot transactions wait longer still. |
+| Run several waiting functions in one transaction | Not built. Two concurrent writers of a key would both have committed. |
+| A fixed limit on transactions at once, as a pool has | Not built. `crawl` needs 1,000 at once on one machine, and `hot` wants about 100. |
+| Delay new transactions by a share of the last turn's wait | Not built. That signal is a whole wait old, and on paper the loop oscillates. |
+| **Hold back 12 new transactions for each one that waits for a turn** | Built: `Restraint`. The count of waiters has no lag. |
+
+A client holds transactions back only after a turn has taken over 50 ms, only while an eighth of its transactions wait for
+turns, and none for more than 50 ms. So the hottest score of `crawl` never sets it off, and the row never runs dry.
+
+`HotRowsTest`, simulated: one client, 256 workers, and one transaction in 25 needs the row.
+
+| | mean wait of those that need it | longest | mean of the others | longest |
+|---|---|---|---|---|
+| turns alone | 719 ms | 900 ms | 6 ms | 8 ms |
+| with restraint | 191 ms | 407 ms | 30 ms | 57 ms |
+
+On five real nodes the first run gave 18,136 a second with a p99 of 139 ms; [the current figures](../docs/performance.md) are
+side by side with PostgreSQL. The price is in the table: bystanders in the same `Store` wait up to 50 ms. Under an open-loop
+overload of one row that buys nothing, since arrivals don't slow down. And it can't help 512 separate processes with one
+transaction each.
+
 ## What is missed, and why
 
-The target of a p99 within 250 ms with 512 at once is missed, and a fair queue can't meet it. In a closed loop, once the
-hottest row is the bottleneck, nearly all workers end up in its queue: by Little's law only about 53 are anywhere else.
-A wait is then 460 rounds, and since 1.9% of transactions have it, that is the p99. It would take a round of 0.55 ms,
-with two fsyncs in it. Here a round took 7 ms or more.
-
-Not built:
-
-- Serving the newest waiter first would get half of the hot transactions under 250 ms and so meet the figure, by making
-  the other half wait longer. That improves a percentile and no user's life.
-- Running several waiting functions in one transaction would break the round's limit, but they would share a snapshot
-  and a commit timestamp, and two concurrent writers of a key would both have committed.
+Twice PostgreSQL's rate would take a round of under 2 ms. A round is 14 hops, four hand-offs inside the client and an fsync,
+and measured 2.9 ms. Its parts on the servers were 0.3 ms for a read, 0.8 ms for a prewrite (the slowest of five counts) and
+0.35 ms for a timestamp. The five nodes were making 13,000 fsyncs a second on one disk, which is all that it gives. PostgreSQL's
+round has no hop in it but the one to a standby, since the whole function runs on its server.
 
 ## Counters
 

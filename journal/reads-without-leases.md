@@ -21,6 +21,20 @@ tick later, all are asked. An unproven leader asks all at once, because it needs
 
 All reads that reach a bucket in one pass of the loop share a round, and all rounds for one peer share a frame.
 
+## Searching during the round
+
+At first a read looked for its key only after the round, and then went to a reading thread and back: six hand-offs. Now the
+search starts on arrival and only the answer waits. That is as safe. A round that began after the arrival shows that the
+replica led at the arrival, so it had applied every lock that was acknowledged before the snapshot was taken. The safe point is
+still checked last, and a split or a new term still drops the answer.
+
+An answer that waits for a round is on the heap, and a round can hang until the leader steps down. So a bucket keeps at most
+64 KiB of them, and searches again later for the rest. Within that bound the loop also answers from memory and the page cache
+itself. [The figures](speed.md#second-pass) show a small gain in CPU and none that we could see in rate.
+
+Asking a follower from the *client*, alongside the leader, would save two hops on each of a transaction's three rounds. It was
+not built: it doubles the frames of clients, which batch worst, and every client would have to know the rule for restarts.
+
 ## What a read does not wait for
 
 - A lock whose entry is not yet applied. Its owner has not been told that it holds the lock, so it will ask for its
