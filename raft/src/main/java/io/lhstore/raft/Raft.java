@@ -114,6 +114,10 @@ public final class Raft {
         return log.bytes(log.base(), applied);
     }
 
+    public long unappliedBytes() {
+        return log.bytes(applied, log.last());
+    }
+
     public void dropTail() {
         log.dropThrough(applied);
     }

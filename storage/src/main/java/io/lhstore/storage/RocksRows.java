@@ -26,7 +26,6 @@ final class RocksRows implements Rows, AutoCloseable {
     private static final String VALUES = "values";
 
     private final Database database;
-    private final ByteString checkpoint;
     private final SizeSample sample;
     private final ValueLog values;
     private final Staging staging;
@@ -45,8 +44,6 @@ final class RocksRows implements Rows, AutoCloseable {
 
     private RocksRows(Database database, Path folder, Disk disk) throws RocksDBException {
         this.database = database;
-        checkpoint =
-                UnsafeByteOperations.unsafeWrap(State.CHECKPOINT.read(database).array());
         Clears clears = new Clears(State.CLEARS.read(database));
         sample = new SizeSample(State.SAMPLE.read(database));
         long floor = NativeLibrary.historyFloor(database.rocks, database.versions);
@@ -96,7 +93,8 @@ final class RocksRows implements Rows, AutoCloseable {
 
     @Override
     public ByteString checkpoint() {
-        return checkpoint;
+        return database.call(() ->
+                UnsafeByteOperations.unsafeWrap(State.CHECKPOINT.read(database).array()));
     }
 
     @Override

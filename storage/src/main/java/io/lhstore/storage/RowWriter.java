@@ -1,5 +1,7 @@
 package io.lhstore.storage;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Clear;
 import io.lhstore.core.io.RowChange.RollbackMarker;
@@ -45,7 +47,7 @@ final class RowWriter {
 
     // What belongs to the active stage.
     private final List<Clears.Clear> stagedClears = new ArrayList<>();
-    private final Map<State, byte[]> stagedState = new EnumMap<>(State.class);
+    private final Map<State, ByteString> stagedState = new EnumMap<>(State.class);
     private boolean changed;
 
     /** A scan before this time or earlier has no need of the active stage. */
@@ -106,7 +108,7 @@ final class RowWriter {
                 case Version version -> write(ahead.nextKey(), version);
                 case RollbackMarker marker -> stage(new Note(marker.key(), marker.start(), true));
                 case Clear clear -> clear(clear.range());
-                case SaveCheckpoint save -> saveCheckpoint(save.checkpoint().toByteArray());
+                case SaveCheckpoint save -> saveCheckpoint(save.checkpoint());
             }
         }
     }
@@ -143,12 +145,12 @@ final class RowWriter {
     }
 
     /** The sample is as of the checkpoint, so the changes that are made again after a restart bring it up to date. */
-    private void saveCheckpoint(byte[] checkpoint) {
+    private void saveCheckpoint(ByteString checkpoint) {
         changed = true;
         stagedState.put(State.CHECKPOINT, checkpoint);
         byte[] saved = sample.save();
         if (saved != null) {
-            stagedState.put(State.SAMPLE, saved);
+            stage(State.SAMPLE, saved);
         }
     }
 
@@ -198,6 +200,10 @@ final class RowWriter {
         history.written(key, value, Stored.bytesOf(version) >= Stored.LARGE_BYTES);
     }
 
+    private void stage(State state, byte[] bytes) {
+        stagedState.put(state, UnsafeByteOperations.unsafeWrap(bytes));
+    }
+
     private void stage(Note note) {
         makeRoom();
         append(note);
@@ -226,14 +232,14 @@ final class RowWriter {
             return;
         }
         long through = stamp;
-        stagedState.put(
+        stage(
                 State.PROGRESS,
                 ByteBuffer.allocate(2 * Long.BYTES)
                         .putLong(sequence)
                         .putLong(through)
                         .array());
-        stagedState.put(State.CLEARS, clears.save());
-        stagedState.put(State.VALUES, values.save());
+        stage(State.CLEARS, clears.save());
+        stage(State.VALUES, values.save());
         staging.rotate(List.copyOf(stagedClears), new EnumMap<>(stagedState), () -> drainedStamp.set(through));
 
         stagedClears.clear();

@@ -3,6 +3,7 @@ package io.lhstore.storage;
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
 import java.lang.foreign.Arena;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -84,7 +85,7 @@ final class Staging implements AutoCloseable {
     }
 
     /** For the writer alone. Starts draining the active stage, with the clears and the state that belong to it. */
-    void rotate(List<Clears.Clear> clears, Map<State, byte[]> state, Runnable onDrained) {
+    void rotate(List<Clears.Clear> clears, Map<State, ByteString> state, Runnable onDrained) {
         long began = System.nanoTime();
         awaitDrain();
         stallNanos.add(System.nanoTime() - began);
@@ -123,7 +124,7 @@ final class Staging implements AutoCloseable {
         return stallNanos.sum();
     }
 
-    private void drain(Stage stage, List<Clears.Clear> clears, Map<State, byte[]> state) {
+    private void drain(Stage stage, List<Clears.Clear> clears, Map<State, ByteString> state) {
         try {
             batch.clear();
             for (Clears.Clear clear : clears) {
@@ -137,8 +138,8 @@ final class Staging implements AutoCloseable {
                     add(isNote, key, value);
                 }
             });
-            for (Map.Entry<State, byte[]> entry : state.entrySet()) {
-                batch.put(database.state, entry.getKey().key(), entry.getValue());
+            for (Map.Entry<State, ByteString> entry : state.entrySet()) {
+                put(entry.getKey(), entry.getValue());
             }
             values.sync();
             database.write(batch);
@@ -162,6 +163,17 @@ final class Staging implements AutoCloseable {
             batch.put(key, value);
         } else {
             batch.delete(key);
+        }
+    }
+
+    /** A checkpoint holds the values of all locks, and the heap may have no room for them twice. */
+    private void put(State state, ByteString value) throws RocksDBException {
+        try (Arena scratch = Arena.ofConfined()) {
+            ByteBuffer key =
+                    scratch.allocateFrom(ValueLayout.JAVA_BYTE, state.key()).asByteBuffer();
+            ByteBuffer copy = scratch.allocate(value.size()).asByteBuffer();
+            value.copyTo(copy);
+            batch.put(database.state, key, copy.flip());
         }
     }
 

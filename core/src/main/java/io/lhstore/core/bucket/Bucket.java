@@ -22,6 +22,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A bucket as of its last applied entry. Locks live here and in the log; only their outcomes reach the rows. */
 public final class Bucket implements Machine {
@@ -70,6 +71,10 @@ public final class Bucket implements Machine {
         return Collections.unmodifiableCollection(locks.values());
     }
 
+    public @Nullable Command findLock(long lockNumber) {
+        return locks.get(lockNumber);
+    }
+
     public long lockBytes() {
         return lockBytes;
     }
@@ -98,7 +103,8 @@ public final class Bucket implements Machine {
 
     @Override
     public ByteString save() {
-        return image().addAllLocks(locks.values()).addAllSplits(splits).build().toByteString();
+        return Messages.encode(
+                image().addAllLocks(locks.values()).addAllSplits(splits).build());
     }
 
     @Override

@@ -80,7 +80,7 @@ final class Checkpoints {
         saving = true;
         logBytesAtLast = context.log.totalBytes();
         context.rows.change(new RowChange.SaveCheckpoint(
-                checkpoint.setSequence(sequence).build().toByteString()));
+                Messages.encode(checkpoint.setSequence(sequence).build())));
         context.rows.afterWritten(() -> context.rows.inBulk(Rows::flush, () -> dropLog(sequence)));
     }
 

@@ -44,6 +44,7 @@ public final class Node {
     private final Reporter reporter;
     private final Checkpoints checkpoints;
     private final Upkeep upkeep;
+    private final Holdings holdings;
 
     /**
      * Replays the log on the calling thread.
@@ -64,6 +65,7 @@ public final class Node {
         reporter = new Reporter(context, replicas, membership, directory, router, admission);
         checkpoints = new Checkpoints(context, environment, replicas, membership);
         upkeep = new Upkeep(context, replicas, admission, environment.log());
+        holdings = new Holdings(context, replicas);
         checkpoints.recover();
         if (settings.isOn(Setting.TRUST_DISK)) {
             trustDisk(false);
@@ -116,6 +118,7 @@ public final class Node {
             context.rows.flush();
         } while (context.log.hasReadyActions() || router.hasWork() || replicas.hasWork());
         if (membership.isMember()) {
+            holdings.review();
             checkpoints.syncLog();
         }
         context.outbox.flush(this::sign);
@@ -146,6 +149,7 @@ public final class Node {
                 .setBuckets(context.layout.buckets())
                 .setTableVersion(context.layout.version())
                 .setDiskFull(admission.isDiskFull())
+                .setLockCutoff(context.peers.lockCutoff(context.self()))
                 .setStrained(admission.isStrained() || replicas.isSettling())
                 .setHurried(context.hurry.isOn());
     }

@@ -1,6 +1,5 @@
 package io.lhstore.core.node;
 
-import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.io.Log;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
@@ -12,7 +11,7 @@ import io.lhstore.protocol.Range;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The node's background chores: removing old versions, and measuring its buckets, locks and free space. */
+/** The node's background chores: removing old versions, and measuring its buckets and free space. */
 final class Upkeep {
     private static final int SIZES_EVERY = 5;
 
@@ -38,11 +37,6 @@ final class Upkeep {
         if (!period.isDue()) {
             return;
         }
-        long lockBytes = 0;
-        for (Replica replica : replicas.all()) {
-            lockBytes += replica.machine() instanceof Bucket bucket ? bucket.lockBytes() : 0;
-        }
-        admission.observeLocks(lockBytes);
         if (!collecting && context.safePoint() > 0) {
             collect();
         }

@@ -148,7 +148,6 @@ public final class Replicas {
             mover.follow(replica);
         }
         receiver.tick();
-        limitTails();
         countLagging();
     }
 

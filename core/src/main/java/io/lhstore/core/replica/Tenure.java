@@ -44,6 +44,11 @@ public final class Tenure {
         return replica.raft().configuration().getVotersList();
     }
 
+    /** Whether that replica answers, and is being sent the newest entries. */
+    public boolean isKeepingUp(int node) {
+        return node == context.self() || leader.isHealthy(node);
+    }
+
     /** Runs the action once a quorum has confirmed this leader, in a round that begins after this call. */
     public void confirm(Runnable action) {
         unconfirmed.add(new Waiter(leader.nextRound(), action));

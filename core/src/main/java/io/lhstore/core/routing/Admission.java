@@ -19,7 +19,6 @@ public final class Admission {
     private long requests;
     private long valueBytes;
     private boolean diskFull;
-    private boolean locksFull;
 
     public Admission(Context context) {
         this.context = context;
@@ -42,14 +41,10 @@ public final class Admission {
         diskFull = bytes < context.settings.get(Setting.DISK_RESERVE_BYTES);
     }
 
-    public void observeLocks(long bytes) {
-        locksFull = bytes > context.settings.get(Setting.LOCK_BYTES);
-    }
-
     /** Counts the call as in progress. If it may not go on, answers it and returns false. */
     boolean enter(Call call) {
         Request request = call.request();
-        boolean backlogged = request.hasPrewrite() && (valueBytes + context.backlogBytes() > backlogLimit || locksFull);
+        boolean backlogged = request.hasPrewrite() && valueBytes + context.backlogBytes() > backlogLimit;
         requests++;
         valueBytes += request.getPrewrite().getValue().size();
         if (backlogged || requests > limitFor(request)) {

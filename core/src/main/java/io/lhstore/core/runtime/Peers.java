@@ -16,6 +16,7 @@ public final class Peers {
     private final Int2LongMap suspectUntil = new Int2LongOpenHashMap();
     private final Int2LongMap strainedUntil = new Int2LongOpenHashMap();
     private final IntSet full = new IntOpenHashSet();
+    private final Int2LongMap lockCutoff = new Int2LongOpenHashMap();
     private long hurriedUntil;
     private long oldestView;
 
@@ -38,11 +39,26 @@ public final class Peers {
         }
         heardAt.put(node, now);
         suspectUntil.remove(node);
+        noteLocks(node, frame.getLockCutoff());
         if (frame.getDiskFull()) {
             full.add(node);
         } else {
             full.remove(node);
         }
+    }
+
+    /** Also of this node itself. */
+    public void noteLocks(int node, long cutoff) {
+        if (cutoff != 0) {
+            lockCutoff.put(node, cutoff);
+        } else {
+            lockCutoff.remove(node);
+        }
+    }
+
+    /** 0 while the node has memory for more locks. Otherwise, transactions that started later must give up theirs. */
+    public long lockCutoff(int node) {
+        return lockCutoff.get(node);
     }
 
     public long heardAt(int node) {
@@ -67,7 +83,7 @@ public final class Peers {
     }
 
     public boolean anyFull() {
-        return !full.isEmpty();
+        return !full.isEmpty() || !lockCutoff.isEmpty();
     }
 
     public boolean isFull(int node, long now) {

@@ -123,6 +123,11 @@ public final class SharedLog {
         return totalBytes;
     }
 
+    /** The same, with what is not durable yet. */
+    public long appendedBytes() {
+        return totalBytes + backlogBytes();
+    }
+
     long backlogBytes() {
         return openBytes + syncingBytes;
     }

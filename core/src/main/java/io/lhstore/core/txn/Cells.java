@@ -21,9 +21,12 @@ import org.jspecify.annotations.Nullable;
  * the log, in the same order, so replicas that apply them need check nothing.
  */
 final class Cells {
+    private static final int LARGE_VALUE_BYTES = 16 << 10;
+
     final Proposals proposals;
     final Turns turns;
 
+    private final Bucket bucket;
     private final Tenure tenure;
     private final Context context;
     private final RecentWrites recentWrites;
@@ -36,6 +39,7 @@ final class Cells {
     private long lastLockNumber;
 
     Cells(Bucket bucket, Tenure tenure, RecentWrites recentWrites) {
+        this.bucket = bucket;
         this.tenure = tenure;
         this.recentWrites = recentWrites;
         context = tenure.context();
@@ -108,7 +112,17 @@ final class Cells {
         cell.lock = lock;
         cell.lockedAt = context.now();
         cell.lockBatch = proposals.add(lock, cell);
+        if (lock.getValue().size() >= LARGE_VALUE_BYTES) {
+            proposals.afterApplied(cell.lockBatch, () -> shareValue(cell, lock.getLock()));
+        }
         return cell.lockBatch;
+    }
+
+    /** The log entry has a copy of the request's value, and the node's limit on locks counts only one. */
+    private void shareValue(Cell cell, long lockNumber) {
+        if (cell.lock != null && cell.lock.getLock() == lockNumber) {
+            cell.lock = Objects.requireNonNullElse(bucket.findLock(lockNumber), cell.lock);
+        }
     }
 
     /** With {@code deciding}, this is the primary, and nobody may rely on the commit until it is applied. */

@@ -47,9 +47,19 @@ final class Prewrites {
                     call.reply(Code.DISK_FULL, "the disk of node " + voter + " is full: free space or add nodes");
                     return false;
                 }
+                if (context.peers.lockCutoff(voter) != 0 && tenure.isKeepingUp(voter)) {
+                    refuseForMemory(call, voter);
+                    return false;
+                }
             }
         }
         return true;
+    }
+
+    private void refuseForMemory(Call call, int node) {
+        context.count(Counter.OVERLOAD_REFUSALS);
+        boolean yields = call.request().getTimestamp() > context.peers.lockCutoff(node);
+        call.reply(yields ? Code.CONFLICT : Code.OVERLOADED, "node " + node + " has no memory for more locks");
     }
 
     private void attempt(Call call, Cell cell, boolean rowsAgree) {

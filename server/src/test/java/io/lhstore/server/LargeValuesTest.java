@@ -1,0 +1,61 @@
+package io.lhstore.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.client.Key;
+import io.lhstore.client.Store;
+import io.lhstore.protocol.Limits;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The smallest nodes under the largest values. */
+@Timeout(300)
+class LargeValuesTest {
+    private final byte[] largest = new byte[Limits.VALUE_BYTES];
+
+    @Test
+    void writersMayOfferMoreThanTheNodesHeaps(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+        new Random(1).nextBytes(largest);
+        try (LocalCluster cluster = LocalCluster.at(folder).up(LocalCluster.Options.forTests())) {
+            writeAtOnce(cluster, 36, 1);
+            // No two of these fit in a node's memory for locks, so they must make way for each other.
+            writeAtOnce(cluster, 5, 7);
+            assertThat(IntStream.rangeClosed(1, cluster.size()))
+                    .allMatch(node -> cluster.running(node).isPresent());
+        }
+    }
+
+    private void writeAtOnce(LocalCluster cluster, int writers, int valuesEach) {
+        List<CompletableFuture<Key>> commits = IntStream.range(0, writers)
+                .mapToObj(writer -> IntStream.range(0, valuesEach)
+                        .mapToObj(value -> Key.of(writer + " of " + writers + ", " + value))
+                        .toList())
+                .map(keys -> CompletableFuture.supplyAsync(() -> write(cluster, keys), Thread::startVirtualThread))
+                .toList();
+        try (Store store = cluster.builder().connect()) {
+            for (Key last : commits.stream().map(CompletableFuture::join).toList()) {
+                assertThat(store.<Boolean>transact(
+                                tx -> Arrays.equals(tx.get(last).orElseThrow(), largest)))
+                        .isTrue();
+            }
+        }
+    }
+
+    private Key write(LocalCluster cluster, List<Key> keys) {
+        try (Store store = cluster.builder().timeout(Duration.ofSeconds(120)).connect()) {
+            return store.transact(tx -> {
+                keys.forEach(key -> tx.put(key, largest));
+                return keys.getLast();
+            });
+        }
+    }
+}
