@@ -12,8 +12,8 @@ started, and is free again while a test has the node down. Six clusters run at o
 | One counter in the process | Built first. It separates the tests of one module, but not a `cluster up --port 0` that they start, nor a second build. |
 | Blocks of 32, each claimed by listening on its lowest port | Won. The kernel is the lock, and releases it however the process ends. |
 
-What is left: the `cluster up` command ends, and its claim with it, so such a cluster's ports are open to others while
-its first node is down.
+The `cluster up` command ends, and its claim with it, so such a cluster's ports were open to others while it was
+stopped. It now leaves a link to its plan in the temporary folder, and the block counts as taken while that link resolves.
 
 ## A saved data folder
 

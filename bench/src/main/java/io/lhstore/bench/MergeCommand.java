@@ -9,46 +9,30 @@ import io.lhstore.bench.workload.Verdict;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 /** {@code bench merge}. */
 @Command(name = "merge", description = "Adds up all shards' result files, and checks their commits against each other.")
-final class MergeCommand implements Callable<Integer> {
+final class MergeCommand extends ReportingCommand {
     @Parameters(paramLabel = "FILE", arity = "1..*")
     private List<Path> paths = List.of();
 
     @Option(names = "--offline", description = "Don't read the final values from the cluster.")
     private boolean offline;
 
-    @Option(names = "--json", description = "Report as JSON, with the timeline.")
-    private boolean json;
-
-    @Mixin
-    private ClusterOptions cluster = new ClusterOptions();
-
-    @Spec
-    @SuppressWarnings("NullAway.Init")
-    private CommandSpec spec;
-
     @Override
     public Integer call() {
         List<ResultFile> files = paths.parallelStream().map(ResultFile::read).toList();
         requireOneWholeRun(files);
         List<Report> reports = files.stream().map(ResultFile::report).toList();
-        return new Report(
-                        reports.getFirst().workload(),
-                        reports.getFirst().seed(),
-                        Measurement.merge(
-                                reports.stream().map(Report::measurement).toList()),
-                        reports.stream().map(Report::verdict).reduce(checkTogether(files), Verdict::plus))
-                .print(spec.commandLine().getOut(), json);
+        return print(new Report(
+                reports.getFirst().workload(),
+                reports.getFirst().seed(),
+                Measurement.merge(reports.stream().map(Report::measurement).toList()),
+                reports.stream().map(Report::verdict).reduce(checkTogether(files), Verdict::plus)));
     }
 
     private static void requireOneWholeRun(List<ResultFile> files) {

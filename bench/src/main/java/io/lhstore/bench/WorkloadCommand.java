@@ -22,17 +22,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** Loads, runs and audits one workload on a running cluster. Progress goes to standard error. */
 @Command(sortOptions = false)
-abstract class WorkloadCommand implements Callable<Integer> {
+abstract class WorkloadCommand extends ReportingCommand {
     @Option(
             names = "--rate",
             paramLabel = "R",
@@ -92,16 +88,6 @@ abstract class WorkloadCommand implements Callable<Integer> {
             description = "Report the CPU time per commit of these local processes.")
     private List<Long> serverPids = List.of();
 
-    @Option(names = "--json", description = "Report as JSON, with the timeline.")
-    private boolean json;
-
-    @Mixin
-    private ClusterOptions cluster = new ClusterOptions();
-
-    @Spec
-    @SuppressWarnings("NullAway.Init")
-    private CommandSpec spec;
-
     abstract Workload workload(Clients clients);
 
     @Override
@@ -138,7 +124,7 @@ abstract class WorkloadCommand implements Callable<Integer> {
             if (resultFile != null) {
                 ResultFile.of(report, shard, workload, resultEvery).write(resultFile);
             }
-            return report.print(spec.commandLine().getOut(), json);
+            return print(report);
         }
     }
 

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -21,10 +23,15 @@ record FreePorts(ServerSocket claim) implements AutoCloseable {
     private static final int PORTS_FOR_ADDED_NODES = 20;
 
     static FreePorts claim(int nodes) {
-        int start = ThreadLocalRandom.current().nextInt(BLOCKS);
+        return claim(nodes, ThreadLocalRandom.current().nextInt(BLOCKS));
+    }
+
+    static FreePorts claim(int nodes, int start) {
         for (int block = start; block < start + BLOCKS; block++) {
             Optional<FreePorts> ports = listen(LOWEST + block % BLOCKS * BLOCK_PORTS);
-            if (ports.isPresent() && ports.get().hasRoomFor(nodes + PORTS_FOR_ADDED_NODES)) {
+            if (ports.isPresent()
+                    && !Files.exists(ports.get().link())
+                    && ports.get().hasRoomFor(nodes + PORTS_FOR_ADDED_NODES)) {
                 return ports.get();
             }
             ports.ifPresent(FreePorts::close);
@@ -34,6 +41,22 @@ record FreePorts(ServerSocket claim) implements AutoCloseable {
 
     int first() {
         return claim.getLocalPort() + 1;
+    }
+
+    /** Keeps this user's other clusters out for as long as the file exists, also when no process is left to listen. */
+    void keepWhileExists(Path file) {
+        try {
+            Files.deleteIfExists(link());
+            Files.createSymbolicLink(link(), file);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Path link() {
+        return Path.of(
+                System.getProperty("java.io.tmpdir"),
+                "lhstore-" + System.getProperty("user.name") + "-ports-" + first());
     }
 
     @Override

@@ -199,6 +199,9 @@ public final class LocalCluster implements AutoCloseable {
                 .mapToObj(node -> launch(node, first + node - 1, template))
                 .toList();
         save(new Plan(false, launches));
+        if (ports != null && !options.temporary) {
+            ports.keepWhileExists(planFile());
+        }
         if (options.tls && tlsFolder("node").isEmpty()) {
             Certificates.create(folder.resolve("certs"), List.of(), Duration.ofDays(3650));
         }

@@ -51,7 +51,7 @@ class LargeValuesTest {
     }
 
     private Key write(LocalCluster cluster, List<Key> keys) {
-        try (Store store = cluster.builder().timeout(Duration.ofSeconds(120)).connect()) {
+        try (Store store = cluster.builder().timeout(Duration.ofMinutes(2)).connect()) {
             return store.transact(tx -> {
                 keys.forEach(key -> tx.put(key, largest));
                 return keys.getLast();

@@ -233,9 +233,10 @@ final class Scale {
 
     /** At one instant: workers die at every stage, the oracle's leader crashes, and a machine is replaced. */
     private void breakThings() {
+        List<Stage> stages = List.of(Stage.values());
         for (int i = 0; i < workers.size() / 10; i++) {
             Worker dying = helper();
-            Stage stage = Stage.values()[i % Stage.values().length];
+            Stage stage = stages.get(i % stages.size());
             dying.launch(() -> dying.abandon(this::visitAtRisk, stage), done -> {});
         }
         world.after(20 * MILLI, () -> {

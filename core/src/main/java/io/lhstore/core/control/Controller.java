@@ -56,8 +56,9 @@ public final class Controller {
         repair = new Repair(plan, roster, hurried, settings);
         systemGroups = new SystemGroups(plan, roster, settings);
         separator = new Separator(plan, ring, placer, splitter);
-        balancer = new Balancer(plan, ring, placer, splitter, settings);
-        leaderBalancer = new LeaderBalancer(plan, ring, placer, splitter, settings);
+        double tolerance = settings.get(Setting.BALANCE_PERCENT) / 100.0;
+        balancer = new Balancer(plan, ring, placer, splitter, tolerance);
+        leaderBalancer = new LeaderBalancer(plan, ring, placer, splitter, tolerance);
         retirement = new Retirement(plan, roster);
         plan.index(BUCKETS_INDEXED_PER_TICK);
     }

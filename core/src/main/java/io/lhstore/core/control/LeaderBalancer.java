@@ -1,7 +1,5 @@
 package io.lhstore.core.control;
 
-import io.lhstore.core.settings.Setting;
-import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.wire.Placement;
 import java.util.List;
 
@@ -23,12 +21,12 @@ final class LeaderBalancer {
     private double meanCount;
     private double meanShare;
 
-    LeaderBalancer(Plan plan, Ring ring, Placer placer, Splitter splitter, Settings settings) {
+    LeaderBalancer(Plan plan, Ring ring, Placer placer, Splitter splitter, double tolerance) {
         this.plan = plan;
         this.ring = ring;
         this.placer = placer;
         this.splitter = splitter;
-        this.tolerance = settings.get(Setting.BALANCE_PERCENT) / 100.0;
+        this.tolerance = tolerance;
     }
 
     void order(List<Host> live) {

@@ -82,7 +82,7 @@ public final class Outbox {
         draft.frame.addResponses(response);
     }
 
-    /** @param sender fills in what a frame says about this node */
+    /** Sends the frames, after {@code sender} has filled in what each says about this node. */
     public void flush(UnaryOperator<Frame.Builder> sender) {
         for (Draft draft : drafts) {
             Frame frame = sender.apply(draft.frame).build();

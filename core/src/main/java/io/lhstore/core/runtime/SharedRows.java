@@ -60,7 +60,7 @@ public final class SharedRows {
         awaited = true;
     }
 
-    /** @param bytes the memory that a result holds */
+    /** Reads in a batch with others, which ends early once the {@code bytes} of its results are many. */
     public <T> void read(Function<Rows, T> read, ToLongFunction<T> bytes, Consumer<T> done) {
         enqueue(rows -> {
             T result = read.apply(rows);

@@ -113,11 +113,15 @@ public final class ControlScale {
         ByteString whole = cluster.layout.since(0).toByteString();
         long before = heapInUse();
         Layout copy = parse(whole);
-        long held = heapInUse() - before;
+        long held;
+        try {
+            held = heapInUse() - before;
+        } finally {
+            Reference.reachabilityFence(this);
+        }
         System.out.printf(
                 "A client's table of %d buckets: %.1f MiB on the wire, %.1f MiB in memory%n",
                 copy.buckets(), whole.size() / 1048576.0, held / 1048576.0);
-        Reference.reachabilityFence(this);
     }
 
     private static Layout parse(ByteString table) {
