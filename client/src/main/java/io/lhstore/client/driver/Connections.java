@@ -3,6 +3,7 @@ package io.lhstore.client.driver;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.net.Address;
 import io.lhstore.client.net.FrameDecoder;
+import io.lhstore.client.net.Spacing;
 import io.lhstore.client.net.Tls;
 import io.lhstore.client.net.Transport;
 import io.lhstore.protocol.wire.Frame;
@@ -22,14 +23,16 @@ import org.jspecify.annotations.Nullable;
 final class Connections implements io.lhstore.client.engine.Transport {
     private final EventLoop loop;
     private final @Nullable Tls tls;
+    private final Spacing spacing;
     /** Queues an event for the engine, which must not be entered while it is sending. */
     private final Consumer<Consumer<Engine>> events;
 
     private final Map<String, Connection> open = new HashMap<>();
 
-    Connections(EventLoop loop, @Nullable Tls tls, Consumer<Consumer<Engine>> events) {
+    Connections(EventLoop loop, @Nullable Tls tls, Spacing spacing, Consumer<Consumer<Engine>> events) {
         this.loop = loop;
         this.tls = tls;
+        this.spacing = spacing;
         this.events = events;
     }
 
@@ -56,6 +59,7 @@ final class Connections implements io.lhstore.client.engine.Transport {
         private final String address;
         private final List<Frame> untilConnected = new ArrayList<>();
         private @Nullable ChannelFuture connecting;
+        private long roundTripNanos;
         private boolean connected;
         private boolean answered;
         private boolean readWholeFrame;
@@ -81,6 +85,7 @@ final class Connections implements io.lhstore.client.engine.Transport {
 
         void send(Frame frame) {
             if (connected && connecting != null) {
+                spacing.wrote(roundTripNanos);
                 var unused = connecting
                         .channel()
                         .writeAndFlush(frame, connecting.channel().voidPromise());
@@ -93,6 +98,11 @@ final class Connections implements io.lhstore.client.engine.Transport {
             if (connecting != null && connecting.channel().isRegistered()) {
                 var unused = connecting.channel().close();
             }
+        }
+
+        @Override
+        public void channelActive(ChannelHandlerContext context) {
+            roundTripNanos = Spacing.roundTripNanos(context.channel());
         }
 
         @Override

@@ -4,6 +4,7 @@ import io.lhstore.client.Statistics;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Options;
 import io.lhstore.client.net.Address;
+import io.lhstore.client.net.Spacing;
 import io.lhstore.client.net.Tls;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.ScheduledFuture;
@@ -37,10 +38,12 @@ public final class Driver {
     private final AtomicLong busyNanos = new AtomicLong();
     private final List<String> addresses;
     private final Options options;
+    private final Spacing spacing = new Spacing();
     private final Engine engine;
     private volatile boolean closed;
     private @Nullable ScheduledFuture<?> alarm;
     private long flushedAt;
+    private long networkGap;
     private long alarmAt = Long.MAX_VALUE;
 
     Driver(List<Address> addresses, @Nullable Tls tls, Options options) {
@@ -50,7 +53,7 @@ public final class Driver {
                 this.addresses,
                 options,
                 ThreadLocalRandom.current().nextLong(),
-                new Connections(loop, tls, this::post));
+                new Connections(loop, tls, spacing, this::post));
     }
 
     /** The addresses that the user gave. */
@@ -145,9 +148,10 @@ public final class Driver {
                 event.accept(engine);
             }
             long gap = Math.min(LONGEST_GAP_NANOS, Math.max(0, engine.load() - UNPACED_CALLS) * GAP_NANOS_PER_CALL);
+            gap = Math.max(gap, networkGap);
             if (began - flushedAt >= gap) {
                 flushedAt = began;
-                engine.flush();
+                flush();
             } else {
                 setAlarm(flushedAt + gap);
             }
@@ -159,6 +163,16 @@ public final class Driver {
             if (!events.isEmpty()) {
                 queueStep();
             }
+        }
+    }
+
+    private void flush() {
+        long began = nanos();
+        engine.flush();
+        networkGap = spacing.takeGapNanos();
+        if (networkGap > 0) {
+            // Spaced writes cost the same at any load, so another lane would double them and relieve nothing.
+            busyNanos.addAndGet(began - nanos());
         }
     }
 

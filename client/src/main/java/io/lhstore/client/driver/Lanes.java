@@ -20,7 +20,7 @@ public final class Lanes {
     /** The share of its time that a lane's thread is at work, above which another lane opens. */
     private static final double BUSY = 0.65;
     /** A lane is given up if the others would be less busy than this. */
-    private static final double EASY = 0.4;
+    private static final double EASY = 0.55;
 
     private final List<Address> addresses;
     private final @Nullable Tls tls;

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * it is sent, so every timestamp is issued after it was asked for.
  */
 final class Oracle {
-    private static final int BATCHES_IN_FLIGHT = 3;
+    private static final int BATCHES_IN_FLIGHT = 8;
     private static final int CHECK_MILLIS = 100;
     private static final int REPORT_MILLIS = Limits.SNAPSHOT_HOLD_MILLIS / 5;
 

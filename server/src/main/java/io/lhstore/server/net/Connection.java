@@ -1,6 +1,7 @@
 package io.lhstore.server.net;
 
 import io.lhstore.client.net.FrameDecoder;
+import io.lhstore.client.net.Spacing;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -34,6 +35,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     @SuppressWarnings("NullAway.Init")
     private FrameDecoder decoder;
 
+    private long roundTripNanos;
     private boolean toPeer;
     private boolean unflushed;
     private long unfinishedBytes;
@@ -57,6 +59,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     boolean isOpen() {
         return channel.isActive();
+    }
+
+    long roundTripNanos() {
+        return roundTripNanos;
     }
 
     void joinPeer() {
@@ -86,7 +92,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         });
         if (!unflushed) {
             unflushed = true;
-            network.flushLater(this);
+            network.flushLater(this, toPeer);
         }
     }
 
@@ -114,12 +120,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
     public void handlerAdded(ChannelHandlerContext context) {
         channel = context.channel();
         decoder = context.pipeline().get(FrameDecoder.class);
+        roundTripNanos = Spacing.roundTripNanos(channel);
         network.opened(this);
         channel.closeFuture().addListener(closed -> {
             traffic.unfinishedBytes -= unfinishedBytes;
             unfinishedBytes = 0;
             network.closed(this);
         });
+    }
+
+    /** An accepted connection is active before it has this handler, and one that this node opens only after. */
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        roundTripNanos = Spacing.roundTripNanos(channel);
     }
 
     @Override

@@ -18,11 +18,9 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -42,7 +40,11 @@ public final class NettyNetwork implements Network {
     private final Traffic traffic;
     private final LongObjectMap<Connection> connections = new LongObjectHashMap<>();
     private final Map<String, Peer> peers = new HashMap<>();
-    private final Queue<Connection> unflushed = new ArrayDeque<>();
+
+    /** Apart, so that a crowd of clients does not slow replication. */
+    private final Flusher toPeers;
+
+    private final Flusher toClients;
     private ObjLongConsumer<Frame> receiver = (frame, connection) -> {};
     private long lastNumber;
     private int accepted;
@@ -52,6 +54,8 @@ public final class NettyNetwork implements Network {
         this.config = config;
         this.requestNanos = requestNanos;
         this.traffic = new Traffic(config.bufferBytes());
+        toPeers = new Flusher(loop);
+        toClients = new Flusher(loop);
     }
 
     /** Opens the port. A connection that turns out to be HTTP is handed to {@code http}. */
@@ -86,11 +90,10 @@ public final class NettyNetwork implements Network {
         }
     }
 
-    /** One write for each connection that has frames. */
+    /** One write for each connection that has frames: now, or as soon as its {@link Flusher} allows. */
     public void flush() {
-        for (Connection connection; (connection = unflushed.poll()) != null; ) {
-            connection.flush();
-        }
+        toPeers.flush();
+        toClients.flush();
     }
 
     public Map<String, Long> metrics() {
@@ -155,8 +158,8 @@ public final class NettyNetwork implements Network {
         loop.guard(() -> receiver.accept(frame, connection));
     }
 
-    void flushLater(Connection connection) {
-        unflushed.add(connection);
+    void flushLater(Connection connection, boolean toPeer) {
+        (toPeer ? toPeers : toClients).add(connection);
     }
 
     void opened(Connection connection) {
