@@ -20,6 +20,9 @@ public final class CrawlAudit {
     private static final int BATCH_ROWS = 200;
     private static final int CONCURRENCY = 32;
 
+    /** One client reads everything, so that its reads share frames however many nodes there are. */
+    private static final int AUDITOR = 0;
+
     private final Dataset data;
     private final Checks checks;
     private final Ledger pages = new Ledger();
@@ -71,7 +74,7 @@ public final class CrawlAudit {
         List<Visit> visits = List.copyOf(aborted);
         Parallel.forEach(visits.size(), CONCURRENCY, index -> {
             Visit visit = visits.get(index);
-            visit.expectNoTrace(target.readAll(index, visit.reads()));
+            visit.expectNoTrace(target.readAll(AUDITOR, visit.reads()));
         });
     }
 
@@ -98,7 +101,7 @@ public final class CrawlAudit {
             List<List<Key>> keys =
                     rows.stream().map(row -> writtenTogether.apply(row.id())).toList();
             Map<Key, byte[]> stored =
-                    target.readAll(batch, keys.stream().flatMap(List::stream).toList());
+                    target.readAll(AUDITOR, keys.stream().flatMap(List::stream).toList());
             for (int i = 0; i < rows.size(); i++) {
                 checkRow(keys.get(i), rows.get(i).version(), exact, stored);
             }

@@ -17,9 +17,16 @@ final class Peers {
 
     static final long FIRST_CALL_ID = PING.getId() + 1;
 
+    private static final String SILENT = "no answer";
     private static final int PING_MILLIS = 150;
     private static final int SUSPECT_MILLIS = 400;
     private static final int SUSPECT_PING_MILLIS = 500;
+
+    /** Each node that was taken for silent and then answered adds this to the patience with all, for a while. */
+    private static final int FALSE_ALARM_MILLIS = 200;
+
+    private static final int MOST_EXTRA_MILLIS = 2000;
+    private static final int MILLIS_TO_FORGET_ONE = 10;
     /** A ping queues behind the data before it, so that data gets time to pass at this rate. */
     private static final int SLOW_BYTES_PER_MILLI = 20_000;
 
@@ -35,6 +42,7 @@ final class Peers {
     private final List<Peer> lingering = new ArrayList<>();
     private final Timers.Chore lingerEnd;
     private final Timers.Chore idleCheck;
+    private long waryUntil;
 
     Peers(Timers timers, Transport transport, Tally tally) {
         this.timers = timers;
@@ -112,8 +120,17 @@ final class Peers {
     }
 
     void heard(Peer peer) {
+        if (peer.suspect && peer.trouble.equals(SILENT)) {
+            long extra = Math.min(extraPatience() + FALSE_ALARM_MILLIS, MOST_EXTRA_MILLIS);
+            waryUntil = timers.now() + extra * MILLIS_TO_FORGET_ONE;
+        }
         peer.quietSince = timers.now();
         peer.suspect = false;
+    }
+
+    /** Where the network or this process is slow, every node seems silent, and going round them only adds traffic. */
+    private long extraPatience() {
+        return Math.max(0, waryUntil - timers.now()) / MILLIS_TO_FORGET_ONE;
     }
 
     void disconnected(Peer peer, String reason) {
@@ -141,9 +158,9 @@ final class Peers {
             if (silence >= PING_MILLIS) {
                 pingEvery(peer, peer.suspect ? SUSPECT_PING_MILLIS : PING_MILLIS);
             }
-            if (silence >= SUSPECT_MILLIS + peer.waitingBytes / SLOW_BYTES_PER_MILLI) {
+            if (silence >= SUSPECT_MILLIS + extraPatience() + peer.waitingBytes / SLOW_BYTES_PER_MILLI) {
                 peer.suspect = true;
-                peer.trouble = "no answer";
+                peer.trouble = SILENT;
             }
         }
     }

@@ -58,6 +58,28 @@ class RoutingTest {
     }
 
     @Test
+    void aFalseAlarmMakesTheClientMorePatientForAWhile() {
+        script.paused.add(1);
+        get("a");
+        Sent slow = script.expectOne("1 get a");
+        script.pass(450);
+        script.expect("2 get a");
+        script.answer(slow, Code.OK);
+
+        get("b");
+        slow = script.expectOne("1 get b");
+        script.pass(500);
+        script.expect();
+        script.answer(slow, Code.OK);
+
+        script.pass(2000);
+        get("c");
+        script.expect("1 get c");
+        script.pass(450);
+        script.expect("2 get c");
+    }
+
+    @Test
     void aNodeThatHoldsARequestAndAnswersPingsIsNotAskedTwice() {
         get("a");
         script.expect("1 get a");

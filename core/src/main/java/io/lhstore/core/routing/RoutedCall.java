@@ -37,6 +37,9 @@ final class RoutedCall implements Call {
     long forwardedAt;
     long view;
 
+    /** It has used up its forwards, and come back unserved. */
+    boolean takenBack;
+
     RoutedCall(Request request, Source source, long now, Router router, Consumer<Response.Builder> answer) {
         this.request = request;
         this.source = source;

@@ -70,10 +70,26 @@ public final class Router {
 
     public void answered(Response response) {
         RoutedCall call = forwarded.get(response.getId());
-        if (call != null) {
-            directory.learn(call.group, response.getRoute().getLeader());
+        if (call == null) {
+            return;
+        }
+        directory.learn(call.group, response.getRoute().getLeader());
+        if (response.getRoute().getRefusedThird() && directory.leaderOf(call.group) == context.self()) {
+            takeBack(call);
+        } else {
             call.reply(response.toBuilder());
         }
+    }
+
+    /**
+     * The group was handed to this node while the request was on its way to the old leader. Handing a group back to its
+     * preferred leader changes no table, so no fence prevents that. The request is served here, and forwarded no more.
+     */
+    private void takeBack(RoutedCall call) {
+        forwarded.remove(call.forwardId);
+        call.forwardedTo = 0;
+        call.takenBack = true;
+        route(call);
     }
 
     /** The oldest table version that this node holds or has a forward in flight under. */
@@ -121,6 +137,8 @@ public final class Router {
         admission.leave(call);
         if (call.forwardedTo != 0) {
             forwarded.remove(call.forwardId);
+        } else if (call.takenBack) {
+            response.setForwards(MOST_FORWARDS);
         } else if (request.getForwards() > 0) {
             response.setForwards(request.getForwards());
         }
@@ -207,7 +225,7 @@ public final class Router {
 
     private void forward(RoutedCall call, int node) {
         Request request = call.request();
-        if (request.getForwards() >= MOST_FORWARDS) {
+        if (request.getForwards() >= MOST_FORWARDS || call.takenBack) {
             Response.Builder refusal =
                     Response.newBuilder().setCode(Code.RETRY).setDetail("the layout changed under the request");
             refusal.getRouteBuilder().setGroup(call.group).setLeader(node).setRefusedThird(true);

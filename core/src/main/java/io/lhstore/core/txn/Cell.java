@@ -34,6 +34,9 @@ final class Cell {
     Batch lockBatch = Batch.PAST;
     long lockedAt;
 
+    /** When the primary was last asked about a lock here. */
+    long askedAt;
+
     /** Somebody is held up by the lock. */
     boolean wanted;
 

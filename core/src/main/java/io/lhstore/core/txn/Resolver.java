@@ -40,13 +40,24 @@ final class Resolver {
         for (Cell cell : cells.all()) {
             Command lock = cell.lock;
             long age = context.now() - cell.lockedAt;
-            if (lock != null
-                    && age >= (cell.wanted ? patienceMillis : expiryMillis)
-                    && !asking.containsKey(lock.getStart())) {
+            if (lock != null && isDue(cell, age) && !asking.containsKey(lock.getStart())) {
+                cell.askedAt = context.now();
                 found.computeIfAbsent(lock.getStart(), _ -> ask(lock, age)).add(cell);
             }
         }
         asking.putAll(found);
+    }
+
+    /**
+     * A lock that is in nobody's way is asked about at doubling intervals. Slow transactions are a sign of overload, and
+     * a question from each of their buckets at every sweep would outweigh their own requests.
+     */
+    private boolean isDue(Cell cell, long age) {
+        if (cell.wanted) {
+            return age >= patienceMillis;
+        }
+        long overdueWhenAsked = cell.askedAt - cell.lockedAt - expiryMillis;
+        return age >= expiryMillis && context.now() - cell.askedAt >= Math.min(overdueWhenAsked, expiryMillis);
     }
 
     /** Returns the list of the cells that the answer will settle. */
