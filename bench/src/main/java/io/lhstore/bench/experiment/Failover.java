@@ -62,9 +62,10 @@ public final class Failover extends AtPeak {
         }
         double healing = lab.await("the cluster is healthy", Duration.ofMinutes(2), Status::healthy);
         lab.await(
-                "it leads again",
+                "it leads as many again",
                 Duration.ofMinutes(1),
-                status -> status.nodes().stream().allMatch(node -> node.leaders() > 0));
+                status -> status.nodes().stream()
+                        .anyMatch(node -> node.id() == victim.id() && node.leaders() >= victim.leaders()));
         lab.awaitRest();
         Measurement measured = lab.stop(load);
 

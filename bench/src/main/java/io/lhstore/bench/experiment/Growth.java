@@ -8,7 +8,9 @@ import io.lhstore.bench.workload.Dataset;
 import io.lhstore.client.admin.Status;
 import io.lhstore.server.LocalCluster;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ToLongFunction;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -51,15 +53,13 @@ public final class Growth extends Experiment {
             Lab.sleep(SECONDS_BETWEEN_NODES);
         }
         grown.join();
-        lab.await(
-                "the nodes are even",
-                PATIENCE,
-                status -> status.healthy()
-                        && status.nodes().size() == nodes
-                        && Math.max(excess(status, Status.Node::bytes), excess(status, Status.Node::leaders))
-                                <= BALANCE_PERCENT);
+        var latest = new AtomicReference<>(lab.admin.status());
+        lab.await("the nodes are even", PATIENCE, status -> {
+            latest.set(status);
+            return isEven(status);
+        });
         int growthEnded = load.second();
-        Status even = lab.admin.status();
+        Status even = Objects.requireNonNull(latest.get());
         lab.score.atLeast("buckets", even.buckets(), buckets + 1);
         lab.score.atMost("fullest node over the mean, % of bytes", excess(even, Status.Node::bytes), BALANCE_PERCENT);
         lab.score.atMost(
@@ -84,6 +84,13 @@ public final class Growth extends Experiment {
                 measured.total().failed() + measured.total().dropped());
         lab.score.include(crawl.audit(true));
         lab.verify();
+    }
+
+    private boolean isEven(Status status) {
+        return status.healthy()
+                && status.nodes().size() == nodes
+                && Math.max(excess(status, Status.Node::bytes), excess(status, Status.Node::leaders))
+                        <= BALANCE_PERCENT;
     }
 
     /** The first node also hosts the control and oracle groups, so they have to replace a member too. */

@@ -35,6 +35,7 @@ final class Lab implements AutoCloseable {
     private static final int CLIENTS = 2;
     private static final int WARM_UP = 10;
     private static final int WARM_UP_CONCURRENCY = 512;
+    private static final int NOTEWORTHY_MILLIS = 250;
     private static final int PEAK_SECONDS = 5;
     private static final double POLL = 0.25;
     private static final int NOTE_EVERY_POLLS = 40;
@@ -211,7 +212,7 @@ final class Lab implements AutoCloseable {
     }
 
     private boolean noteIfSlow(int second, Tally tally) {
-        if (!tally.keeps(RateSearch.P99_LIMIT)) {
+        if (!tally.keeps(RateSearch.P99_LIMIT) || tally.maxMillis() > NOTEWORTHY_MILLIS) {
             score.note("slow second: " + tally);
         }
         return true;
