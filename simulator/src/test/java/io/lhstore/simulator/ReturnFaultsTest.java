@@ -3,6 +3,7 @@ package io.lhstore.simulator;
 import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.client.testing.Crashes.Stage;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
@@ -26,6 +27,28 @@ class ReturnFaultsTest extends Script {
         assertThat(IntStream.range(0, 4 * BUCKETS))
                 .allMatch(bucket -> cluster.leader(bucket).isPresent());
         dead.start();
+    }
+
+    @Test
+    void aQuestionAboutALockDoesNotWaitLongForAPausedNodeThatSharesNoBucket() {
+        controlNodes = 3;
+        start(6, BUCKETS);
+        Host paused = leader(0);
+        int far = IntStream.range(1, BUCKETS)
+                .filter(bucket -> !cluster.layout.replicas(0).contains(id(leader(bucket))))
+                .findFirst()
+                .orElseThrow();
+        String secondary = keyIn(far, BUCKETS, "secondary");
+        Client owner = client();
+        Recorded txn = begin(owner).write(keyIn(0, BUCKETS, "p"), "done").write(secondary, "done");
+        await(on(owner, () -> txn.dieAt(Stage.PRIMARY_COMMITTED)));
+        Runnable resume = paused.pause();
+        seconds(1);
+        long asked = world.now();
+
+        assertThat(get(secondary)).isEqualTo("done");
+        assertThat(world.now() - asked).isLessThan(settings.get(Setting.ELECTION_MILLIS) * MILLI);
+        resume.run();
     }
 
     @Test

@@ -246,10 +246,11 @@ public final class Router {
                         .build());
     }
 
-    /** A live node answers within the wait limit. One that shares a group with this one is never silent for long. */
+    /** A live node answers within the wait limit. One that shares a group with this one is never silent for long, and
+     * a node's own questions wait for no lock. */
     private void checkForward(RoutedCall call) {
         long waited = context.now() - call.forwardedAt;
-        boolean promptlyExpected = call.via != null || !Groups.isBucket(call.group);
+        boolean promptlyExpected = call.via != null || !Groups.isBucket(call.group) || call.source == Source.SELF;
         if (waited > waitMillis + silenceMillis || (promptlyExpected && waited > silenceMillis && isSilent(call))) {
             if (isSilent(call)) {
                 context.peers.suspect(call.forwardedTo, context.now());
