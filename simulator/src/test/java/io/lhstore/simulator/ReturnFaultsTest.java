@@ -33,6 +33,7 @@ class ReturnFaultsTest extends Script {
     void aQuestionAboutALockDoesNotWaitLongForAPausedNodeThatSharesNoBucket() {
         controlNodes = 3;
         start(6, BUCKETS);
+        put("k/", "so that the reader knows the table");
         Host paused = leader(0);
         int far = IntStream.range(1, BUCKETS)
                 .filter(bucket -> !cluster.layout.replicas(0).contains(id(leader(bucket))))
