@@ -58,8 +58,7 @@ public record MemoryBudget(long bytes) {
         settings = atMost(settings, Setting.BACKLOG_BYTES, heapBytes() / 12);
         settings = atMost(settings, Setting.LOCK_BYTES, Math.max(72 * MIB, heapBytes() / 4));
         settings = atMost(settings, Setting.CHECKPOINT_BYTES, heapBytes() / 2);
-        settings = atMost(settings, Setting.REQUEST_LIMIT, heapBytes() / (16 << 10));
-        return atMost(settings, Setting.RECENT_WRITE_SLOTS, Long.highestOneBit(heapBytes() / 2048));
+        return atMost(settings, Setting.REQUEST_LIMIT, heapBytes() / (16 << 10));
     }
 
     private static Settings atMost(Settings settings, Setting setting, long limit) {

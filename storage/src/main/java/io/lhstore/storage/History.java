@@ -50,13 +50,28 @@ final class History implements AutoCloseable {
         return newest(key, false);
     }
 
-    boolean isCached(FlatKey key) {
-        return cache.get(key, false) != null;
+    boolean isCached(ByteString key) {
+        return cache.get(new FlatKey(key), false) != null;
     }
 
-    /** Taken before a lookup, this stays the same only as long as its result holds, outside a write. */
-    int ticket(FlatKey key) {
-        return cache.ticket(key);
+    /** See {@link #isStillNewest}. */
+    long drains() {
+        return staging.drains();
+    }
+
+    /**
+     * For the writer, about a version that a lookup found to be the newest, in RocksDB at least. Unless a stage has been
+     * drained since the count was taken, before that lookup, any later version is still in a stage.
+     */
+    boolean isStillNewest(ByteString key, long stamp, long drains) throws RocksDBException {
+        FlatKey flat = new FlatKey(key);
+        byte[] staged = staging.find(flat, View.NEWEST);
+        if (staging.drains() != drains) {
+            Stored newest = peek(key);
+            return newest != null && newest.stamp() == stamp;
+        }
+        return stamp > clears.stampAt(flat.position)
+                && (staged == null || (staged.length > 0 && new Stored(key, staged).stamp() == stamp));
     }
 
     /** Brings what {@link #written} will need into the processor's cache. The result means nothing. */

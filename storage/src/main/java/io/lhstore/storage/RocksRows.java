@@ -187,7 +187,7 @@ final class RocksRows implements Rows, AutoCloseable {
         metrics.put("rows_value_file_bytes", values.bytes());
         metrics.put("rows_value_written_bytes_total", values.bytesWritten());
         metrics.put("rows_value_moved_bytes_total", cleaner.bytesMoved());
-        metrics.put("rows_value_surveys_total", cleaner.surveysBegun());
+        metrics.put("rows_value_sweeps_total", cleaner.sweeps());
         return metrics;
     }
 

@@ -168,18 +168,15 @@ final class RowWriter {
     }
 
     /**
-     * Writes a large version again under a new stamp, which moves its value, if it is still the key's newest. It was
-     * when the ticket was taken.
+     * Writes a large version again under a new stamp, which moves its value, if it {@link History#isStillNewest}.
+     * Returns the bytes that this adds to the value log.
      */
-    synchronized void move(Version version, long itsStamp, int ticket) throws RocksDBException {
-        FlatKey key = new FlatKey(version.key());
-        if (history.ticket(key) != ticket) {
-            Stored newest = history.peek(version.key());
-            if (newest == null || newest.stamp() != itsStamp) {
-                return;
-            }
+    synchronized int move(Version version, long itsStamp, long drains) throws RocksDBException {
+        if (!history.isStillNewest(version.key(), itsStamp, drains)) {
+            return 0;
         }
-        stage(key, version);
+        stage(new FlatKey(version.key()), version);
+        return ValueFile.HEADER_BYTES + Stored.bytesOf(version);
     }
 
     /** On return the file takes no more values, and a lookup finds the version of each one that it holds. */

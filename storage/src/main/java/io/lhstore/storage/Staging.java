@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Supplier;
@@ -42,6 +43,7 @@ final class Staging implements AutoCloseable {
     private Stage active;
     private Stage other;
     private boolean otherIsDraining;
+    private final AtomicLong drains = new AtomicLong();
 
     /** Once a drain has failed, this stays failed. */
     private volatile CompletableFuture<?> lastDrain = CompletableFuture.completedFuture(true);
@@ -120,6 +122,11 @@ final class Staging implements AutoCloseable {
         }
     }
 
+    /** Rises once RocksDB shows a stage's records, and before {@link #find} stops doing so. */
+    long drains() {
+        return drains.get();
+    }
+
     long stallNanos() {
         return stallNanos.sum();
     }
@@ -146,6 +153,7 @@ final class Staging implements AutoCloseable {
         } catch (RocksDBException e) {
             throw database.failure(e);
         }
+        drains.incrementAndGet();
         changeRoles(() -> otherIsDraining = false);
         stage.reset();
     }

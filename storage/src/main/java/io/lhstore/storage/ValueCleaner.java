@@ -3,25 +3,27 @@ package io.lhstore.storage;
 import io.lhstore.core.io.RowChange.Version;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /**
- * Keeps the value log within three times its live size, plus the history that the safe point keeps. It goes through the
+ * Keeps the value log near three times its live size, plus the history that the safe point keeps. It goes through the
  * oldest file, moves the values that are still their key's newest, and retires the file. The others are needed only
- * until the safe point passes the versions that replaced them, and the file is freed then.
+ * until the safe point passes the versions that replaced them, and the file is freed then. Where the cache does not
+ * know the keys, a {@link Sweep} of many files at once is cheaper than the lookups.
  */
 final class ValueCleaner {
     private static final int BYTES_PER_CALL = 128 << 20;
     private static final int READ_BYTES = 256 << 10;
     private static final long SLACK_BYTES = 1 << 20;
 
-    /** A lookup in RocksDB costs about as much as a survey does for this many keys. */
+    /** A lookup in RocksDB costs about as much as a sweep does for this many keys. */
     private static final int KEYS_PER_LOOKUP = 64;
+
+    private static final int LOOKUPS_TO_JUDGE_BY = 500;
 
     private final Database database;
     private final ValueLog values;
@@ -35,16 +37,16 @@ final class ValueCleaner {
     private int offset;
 
     private final LongAdder bytesMoved = new LongAdder();
-    private final LongAdder surveysBegun = new LongAdder();
+    private final LongAdder sweeps = new LongAdder();
 
     /** The value log's bytes that were not moves, at the last call. */
     private long lastIntake;
 
-    /** The last survey, and the one before it until the last is done. */
-    private final Deque<Survey> surveys = new ArrayDeque<>();
+    private @Nullable Sweep sweep;
 
-    /** Lookups in RocksDB that found a value written over, since the last survey. */
-    private long wastedLookups;
+    // Since a sweep was last considered.
+    private long passedBytes;
+    private long uncachedLookups;
 
     ValueCleaner(Database database, ValueLog values, History history, RowWriter writer, SizeSample sample, Disk disk) {
         this.database = database;
@@ -59,8 +61,8 @@ final class ValueCleaner {
         return bytesMoved.sum();
     }
 
-    long surveysBegun() {
-        return surveysBegun.sum();
+    long sweeps() {
+        return sweeps.sum();
     }
 
     void clean(long floor) throws RocksDBException {
@@ -74,10 +76,19 @@ final class ValueCleaner {
             long live = sample.largeBytesAtMost();
             // Garbage that may stay saves moves: under even overwrites, 20% are moved at 1 times the live size, 6% at
             // 2.
-            long allowed = live + Math.clamp(free / 4, live / 5, 2 * live) + SLACK_BYTES;
-            long excess = files.stream().mapToLong(file -> file.length).sum() - offset - allowed;
-            long budget = Math.min(excess, pace(excess));
-            survey(files);
+            long garbage = Math.clamp(free / 4, live / 5, 2 * live) + SLACK_BYTES;
+            long excess = files.stream().mapToLong(file -> file.length).sum() - offset - live - garbage;
+            // The excess leaps when the free space does, and working it off at once would take a core from the
+            // commits. So the pace follows what is written.
+            long fresh = takeFreshBytes();
+            if (sweep == null && excess > 0 && uncachedLookups >= LOOKUPS_TO_JUDGE_BY) {
+                considerSweep(files, Math.min(Math.max(excess, garbage / 2), free / 4));
+            }
+            if (sweep != null) {
+                advance(sweep, fresh * 5 / 4 + Math.max(0, excess - sweep.bytes) / 128 + READ_BYTES, free);
+                return;
+            }
+            long budget = Math.min(excess, Math.min(3 * fresh + excess / 128 + READ_BYTES, BYTES_PER_CALL));
             for (int i = 0; i < files.size() && budget > 0; i++) {
                 budget = clean(files.get(i), budget);
             }
@@ -86,27 +97,39 @@ final class ValueCleaner {
         }
     }
 
-    /** The excess leaps when the free space does, and working it off at once would take a core from the commits. */
-    private long pace(long excess) {
+    private long takeFreshBytes() {
         long intake = values.bytesWritten() - bytesMoved();
         long fresh = Math.max(0, intake - lastIntake);
         lastIntake = intake;
-        return Math.min(3 * fresh + excess / 128 + READ_BYTES, BYTES_PER_CALL);
+        return fresh;
     }
 
-    /** Starts a survey of the older files whenever the lookups that it could have saved have cost as much as one. */
-    private void survey(List<ValueFile> files) throws RocksDBException {
-        Survey last = surveys.peekLast();
-        if (last != null && !last.isDone()) {
-            last.advance();
-            wastedLookups = 0;
-        } else if (surveys.size() > 1) {
-            surveys.removeFirst();
-        } else if (files.size() > 1 && wastedLookups * KEYS_PER_LOOKUP > database.estimateKeys()) {
-            // The drain waits for a write that has its value in one of the files and its version not yet staged.
-            writer.drain();
-            surveys.add(new Survey(database, files.subList(0, files.size() / 2)));
-            surveysBegun.increment();
+    private void considerSweep(List<ValueFile> files, long maxBytes) throws RocksDBException {
+        int count = 0;
+        long bytes = 0;
+        while (count + 1 < files.size() && bytes + files.get(count).length <= maxBytes) {
+            bytes += files.get(count++).length;
+        }
+        double lookups = (double) uncachedLookups * bytes / Math.max(1, passedBytes);
+        if (lookups * KEYS_PER_LOOKUP > database.estimateKeys()) {
+            sweep = new Sweep(database, values, history, writer, files.subList(0, count));
+        }
+        uncachedLookups = 0;
+        passedBytes = 0;
+    }
+
+    /** On a disk that is nearly full it gives up, since going file by file frees space sooner. */
+    private void advance(Sweep running, long budget, long free) throws RocksDBException {
+        if (free < running.bytes) {
+            sweep = null;
+            return;
+        }
+        bytesMoved.add(running.advance(budget, Math.min(BYTES_PER_CALL, free / 2)));
+        if (running.isDone()) {
+            running.files.forEach(writer::retire);
+            sweeps.increment();
+            offset = 0;
+            sweep = null;
         }
     }
 
@@ -146,25 +169,21 @@ final class ValueCleaner {
             }
             at += length;
             offset += length;
+            passedBytes += length;
         } while (at + ValueFile.HEADER_BYTES <= bytes.limit() && at + ValueFile.lengthAt(bytes, at) <= bytes.limit());
         return true;
     }
 
     private boolean clean(long address, ValueFile.Entry entry, boolean mayMove) throws RocksDBException {
-        if (surveys.stream().anyMatch(survey -> survey.rulesOut(entry.key(), address))) {
-            return true;
-        }
-        FlatKey key = new FlatKey(entry.key());
-        int ticket = history.ticket(key);
+        uncachedLookups += history.isCached(entry.key()) ? 0 : 1;
+        long drains = history.drains();
         Stored newest = history.peek(entry.key());
         if (newest == null || !newest.isLarge() || newest.address() != address) {
-            wastedLookups += history.isCached(key) ? 0 : 1;
             return true;
         }
         if (mayMove) {
-            writer.move(
-                    new Version(entry.key(), newest.start(), newest.commit(), entry.value()), newest.stamp(), ticket);
-            bytesMoved.add(entry.value().size());
+            Version version = new Version(entry.key(), newest.start(), newest.commit(), entry.value());
+            bytesMoved.add(writer.move(version, newest.stamp(), drains));
         }
         return mayMove;
     }

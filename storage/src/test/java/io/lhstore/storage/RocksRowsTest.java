@@ -149,9 +149,9 @@ class RocksRowsTest extends RowsContract {
         assertThat(peak).isLessThan(12 * 4000 * 1117L);
     }
 
-    /** With more keys than the cache holds, the cleaner surveys them, over several calls with writes in between. */
+    /** With more keys than the cache holds, the cleaner sweeps them, over several calls with writes in between. */
     @Test
-    void noValueIsLostWhenTheCleanerGoesBySurveys() {
+    void noValueIsLostWhenTheCleanerSweeps() {
         int keys = 30_000;
         long[] commits = new long[keys];
         IntFunction<Version> newest = i -> version(key("row" + i, ""), commits[i], (i + ":").repeat(i % 2 * 300));
@@ -169,11 +169,19 @@ class RocksRowsTest extends RowsContract {
                         return newest.apply(i);
                     })
                     .toList());
+            Range cleared = Range.of(round % 128, 7);
+            write(new Clear(cleared));
             rows.collect(commit);
+            for (int i = 0; i < keys; i++) {
+                if (cleared.contains(Keys.position(key("row" + i, "")))) {
+                    commits[i] = 0;
+                    assertThat(rows.read(key("row" + i, ""), NOW)).isNull();
+                }
+            }
         }
-        assertThat(metric("rows_value_surveys_total")).isGreaterThan(1);
+        assertThat(metric("rows_value_sweeps_total")).isGreaterThan(1);
         for (int i = 0; i < keys; i++) {
-            assertThat(rows.read(key("row" + i, ""), NOW)).isEqualTo(newest.apply(i));
+            assertThat(rows.read(key("row" + i, ""), NOW)).isEqualTo(commits[i] == 0 ? null : newest.apply(i));
         }
     }
 

@@ -49,7 +49,7 @@ class ValueCleanerTest {
             values.free(Long.MAX_VALUE, 0);
 
             assertThat(history.read(history.newest(version.key()), 11)).isEqualTo(version);
-            assertThat(cleaner.bytesMoved()).isEqualTo(version.value().size());
+            assertThat(cleaner.bytesMoved()).isEqualTo(ValueFile.HEADER_BYTES + Stored.bytesOf(version));
         } finally {
             database.close(() -> {});
         }
