@@ -16,7 +16,7 @@ import org.rocksdb.RocksIterator;
  */
 final class Sweep {
     private static final int MIN_KEYS_PER_CALL = 1000;
-    private static final int MAX_KEYS_PER_CALL = 500_000;
+    private static final int MAX_KEYS_PER_CALL = 200_000;
 
     final List<ValueFile> files;
     final long bytes;
@@ -50,16 +50,21 @@ final class Sweep {
         long share = (long) ((double) database.estimateKeys() * budget / bytes);
         int left = Math.clamp(share, MIN_KEYS_PER_CALL, MAX_KEYS_PER_CALL);
         long moved = 0;
-        long drains = history.drains();
-        try (View view = View.until(Database.after(Range.ALL.last()), null);
-                RocksIterator keys = database.rocks.newIterator(view.options.setFillCache(false))) {
-            for (keys.seek(cursor); left > 0 && moved < maxMoved && Database.hasEntry(keys); left--, keys.next()) {
-                byte[] value = keys.value();
-                if (pointsHere(new Stored(ByteString.EMPTY, value))) {
-                    moved += move(new Stored(UnsafeByteOperations.unsafeWrap(keys.key()), value), drains);
+        while (cursor != null && left > 0 && moved < maxMoved) {
+            // After a drain only a new iterator can tell, without a lookup, that a version is the newest.
+            long drains = history.drains();
+            try (View view = View.until(Database.after(Range.ALL.last()), null);
+                    RocksIterator keys = database.rocks.newIterator(view.options.setFillCache(false))) {
+                keys.seek(cursor);
+                for (; left > 0 && moved < maxMoved && drains == history.drains() && Database.hasEntry(keys); left--) {
+                    byte[] value = keys.value();
+                    if (pointsHere(new Stored(ByteString.EMPTY, value))) {
+                        moved += move(new Stored(UnsafeByteOperations.unsafeWrap(keys.key()), value), drains);
+                    }
+                    keys.next();
                 }
+                cursor = Database.hasEntry(keys) ? keys.key() : null;
             }
-            cursor = Database.hasEntry(keys) ? keys.key() : null;
         }
         return moved;
     }
