@@ -18,6 +18,7 @@ final class History implements AutoCloseable {
     record Around(@Nullable Stored before, @Nullable Stored after) {}
 
     private static final byte[] NO_VERSION = {};
+    private static final int LARGE_BYTES_PER_CACHE_BYTE = 16;
 
     private final Database database;
     private final Staging staging;
@@ -29,6 +30,8 @@ final class History implements AutoCloseable {
 
     /** RocksDB refuses reads below its floor after a start, but below a raised one only from its next flush on. */
     private volatile long floor;
+
+    private volatile boolean cachesLarge = true;
 
     History(Database database, Staging staging, Clears clears, ValueLog values, NewestCache cache, KeyFilter filter) {
         this.filter = filter;
@@ -83,7 +86,12 @@ final class History implements AutoCloseable {
     void written(FlatKey key, ByteBuffer value, boolean isLarge) {
         // In this order, a reader that the filter misled holds a ticket that the cache refuses.
         Demand ifSmall = filter.add(key) ? Demand.POSSIBLE : Demand.UNKNOWN;
-        cache.written(key, value, isLarge ? Demand.CERTAIN : ifSmall);
+        cache.written(key, value, isLarge && cachesLarge ? Demand.CERTAIN : ifSmall);
+    }
+
+    /** Where the cache cannot hold the keys of all large values, they would only push out those that are read. */
+    void observeLargeBytes(long bytes) {
+        cachesLarge = bytes / LARGE_BYTES_PER_CACHE_BYTE < database.tuning.newestCacheBytes;
     }
 
     /** To be called before anything below the stamp is freed or forgotten. */

@@ -165,6 +165,7 @@ final class RocksRows implements Rows, AutoCloseable {
                 }
             }
             floor = collector.raiseFloor(floor);
+            history.observeLargeBytes(sample.largeBytesAtMost());
             cleaner.clean(floor);
             compactor.consider(floor);
             collector.sweepNotes(safePoint);

@@ -19,7 +19,9 @@ import org.rocksdb.SstFileManager;
 
 /** RocksDB's options for a memory budget. The measurements behind them are in journal/storage-layout.md. */
 final class Tuning implements AutoCloseable {
+    private static final long SMALL_CACHES_BYTES = 256 << 20;
     private static final long MAX_NEWEST_CACHE_BYTES = 4L << 30;
+    private static final long SMALL_KEY_FILTER_BYTES = 16 << 20;
     private static final long MAX_KEY_FILTER_BYTES = 1L << 30;
 
     /** A node with little memory gives its stages a larger share of it, up to this size. */
@@ -58,8 +60,9 @@ final class Tuning implements AutoCloseable {
         // The upper pace takes a whole core, and churns the page cache. A small node can spare neither.
         pacer = new Pacer(Math.clamp(memoryBytes / 4, 10 << 20, 32 << 20));
         long rest = memoryBytes - (long) STAGES_OF_MEMORY * stageBytes;
-        newestCacheBytes = Math.min(rest / 2, MAX_NEWEST_CACHE_BYTES);
-        keyFilterBytes = Math.min(rest / 32, MAX_KEY_FILTER_BYTES);
+        // With little memory, RocksDB's indexes and filters need it most, and the key filter is no use if it is tiny.
+        newestCacheBytes = Math.min(rest / (rest < SMALL_CACHES_BYTES ? 4 : 2), MAX_NEWEST_CACHE_BYTES);
+        keyFilterBytes = Math.clamp(rest / 32, Math.min(rest / 6, SMALL_KEY_FILTER_BYTES), MAX_KEY_FILTER_BYTES);
         long cacheBytes = rest - newestCacheBytes - keyFilterBytes;
         cache = new HyperClockCache(cacheBytes, 0, -1, false);
         database = Objects.requireNonNull(DBOptions.getDBOptionsFromProps(parse("""

@@ -21,7 +21,7 @@ final class ValueCleaner {
     private static final long SLACK_BYTES = 1 << 20;
 
     /** A lookup in RocksDB costs about as much as a sweep does for this many keys. */
-    private static final int KEYS_PER_LOOKUP = 64;
+    private static final int KEYS_PER_LOOKUP = 128;
 
     private static final int LOOKUPS_TO_JUDGE_BY = 500;
 
