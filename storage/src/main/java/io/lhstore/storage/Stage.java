@@ -91,7 +91,7 @@ final class Stage {
     long touchLast(FlatKey key) {
         long entry = byKey[(int) key.hash & (byKey.length - 1)];
         int record = ((entry ^ key.hash) & HIGH_HALF) == 0 ? (int) entry : 0;
-        return records.get(record) + records.get(record + CACHE_LINE);
+        return records.get(record) ^ records.get(record + CACHE_LINE);
     }
 
     void add(FlatKey key, long stamp, ByteBuffer value) {

@@ -17,6 +17,7 @@ import org.rocksdb.RocksIterator;
 final class Sweep {
     private static final int MIN_KEYS_PER_CALL = 1000;
     private static final int MAX_KEYS_PER_CALL = 200_000;
+    private static final int READ_BYTES = 128 << 10;
 
     final List<ValueFile> files;
     final long bytes;
@@ -54,7 +55,8 @@ final class Sweep {
             // After a drain only a new iterator can tell, without a lookup, that a version is the newest.
             long drains = history.drains();
             try (View view = View.until(Database.after(Range.ALL.last()), null);
-                    RocksIterator keys = database.rocks.newIterator(view.options.setFillCache(false))) {
+                    RocksIterator keys = database.rocks.newIterator(
+                            view.options.setFillCache(false).setReadaheadSize(READ_BYTES))) {
                 keys.seek(cursor);
                 for (; left > 0 && moved < maxMoved && drains == history.drains() && Database.hasEntry(keys); left--) {
                     byte[] value = keys.value();

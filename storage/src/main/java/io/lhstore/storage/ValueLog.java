@@ -132,11 +132,12 @@ final class ValueLog implements AutoCloseable {
     @Nullable
     ByteString readAtOnce(long address, ByteString key, int valueBytes) {
         ValueFile file = fileOf(address);
-        if (file == null || (int) address >= file.length) {
+        int offset = (int) address;
+        if (file == null || offset >= file.length) {
             return null;
         }
         int length = ValueFile.HEADER_BYTES + key.size() + valueBytes;
-        return valueIn(cachedPages.read(file.descriptor, (int) address, length), address, key);
+        return valueIn(cachedPages.read(file.descriptor, offset, length), address, key);
     }
 
     private static @Nullable ByteString valueIn(@Nullable ByteBuffer record, long address, ByteString key) {

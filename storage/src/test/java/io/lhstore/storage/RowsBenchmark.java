@@ -171,7 +171,7 @@ final class RowsBenchmark {
     }
 
     private long zipf(long count, double skew) {
-        return (long) Math.pow(1 + random.nextDouble() * (Math.pow(count, 1 - skew) - 1), 1 / (1 - skew));
+        return (long) Math.pow(1 + random.nextDouble() * (Math.pow((double) count, 1 - skew) - 1), 1 / (1 - skew));
     }
 
     private ByteString value(int bytes) {
