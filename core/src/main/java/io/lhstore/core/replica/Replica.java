@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Replica {
     private static final int NO_CLAIM = -1;
+    private static final long DORMANT_MILLIS = 5000;
 
     private final int group;
     private final Replicas replicas;
@@ -37,6 +38,7 @@ public final class Replica {
     private long bytes;
     private boolean awake;
     private boolean used;
+    private long activeAt;
 
     private @Nullable Leader leader;
     private @Nullable Tenure tenure;
@@ -76,6 +78,7 @@ public final class Replica {
     public void serve(Call call) {
         if (!used) {
             used = true;
+            activeAt = context.now();
             replicas.tickOften(this);
         }
         Objects.requireNonNull(service).serve(call);
@@ -196,6 +199,11 @@ public final class Replica {
         return busy;
     }
 
+    /** Whether it is a bucket's, knows its leader, and has for a while served nothing and applied nothing. */
+    boolean isDormant() {
+        return knownLeader != 0 && Groups.isBucket(group) && context.now() - activeAt > DORMANT_MILLIS;
+    }
+
     void tick(boolean heartbeat) {
         if (leader != null && service != null) {
             leader.nudgeRound();
@@ -237,6 +245,7 @@ public final class Replica {
             }
         }
         for (LogEntry entry = raft.nextCommitted(); entry != null; entry = raft.nextCommitted()) {
+            activeAt = context.now();
             if (entry.hasCommand() && machine != null) {
                 machine.apply(entry.getCommand(), this);
             } else if (leader != null) {

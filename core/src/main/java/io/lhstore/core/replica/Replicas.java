@@ -59,6 +59,7 @@ public final class Replicas {
     private final Set<Replica> busy = new LinkedHashSet<>();
 
     private long routeChanges;
+    private long beats;
     private long settlingUntil;
     private int takeOvers;
 
@@ -131,7 +132,7 @@ public final class Replicas {
         sender.acknowledged(ack);
     }
 
-    /** All groups beat in the same tick, so their heartbeats share one frame for each peer. */
+    /** All groups beat in the same tick, so their heartbeats share one frame for each peer. Dormant ones skip every other. */
     public void tick() {
         sender.tick();
         if (!heartbeat.isDue()) {
@@ -139,8 +140,13 @@ public final class Replicas {
             return;
         }
         busy.clear();
+        // A follower that misses its leader for half an election timeout would vote for another.
+        boolean offBeat = ++beats % 2 == 0 && 4 * tuning.heartbeatMillis() < tuning.electionMillis();
         for (int i = 0; i < all.size(); i++) {
             Replica replica = all.get(i);
+            if (offBeat && replica.isDormant()) {
+                continue;
+            }
             if (replica.wasBusy()) {
                 busy.add(replica);
             }
