@@ -4,6 +4,11 @@
 - **A broken clock could end the cluster.** One wall-clock reading past the year 2109 on the oracle's leader committed a
   ceiling above every valid timestamp, and a smaller jump ahead made all history too old at once. Readings past 2100
   are now ignored, and retention counts time that passes.
+- **That fix was too narrow.** Only the leader that saw a jump knew of it, and of one at a time, so a failover or a second
+  jump still made recent history too old. So did a restore, and a jump of over six hours ended open snapshots. The skipped
+  stretches are now replicated with the ceiling, and every age is counted without them. Having each new leader wait a whole
+  retention time would have needed no state, but daily restarts would then stop the clean-up of a day's retention for good.
+  `LeaderFaultsTest` has both cases.
 - **A group that had moved away could be revived.** A member that missed the move could be elected by two former members
   whose disks had since been replaced, and fill them from its stale copy. A node now refuses a snapshot from a
   configuration that the table shows to be over.
@@ -19,6 +24,9 @@ None gave a wrong answer, but the first two could lose data. [The independent ch
 | An emptied node never rejoined. | Every address in its `--join` had been replaced. The control group now invites silent members. | `chaos` |
 | A long-lived client could commit but not give admin commands. | Those went only to its first addresses. They now also go to the members that it knows. | `chaos`, after 5 minutes |
 | `node remove` waited out its timeout after the node was gone. | It asked the node that had answered first for the table, with the whole timeout, and that was the node that was exiting. It now turns to another after 3 s. | `chaos`, after 6 minutes |
+| **Large values at once ended small nodes,** and large transactions could block each other until they timed out. | See [large-values.md](large-values.md). `LargeValuesTest`, and a limit on locks that the seeds now draw. | 48 writers of 8 MiB |
+| Transactions waited for seconds when a node returned. | Six causes: see [failover.md](failover.md). `ReturnFaultsTest`, `LeaderTest`. | `bench failover` |
+| `verify` stood still for a whole timeout. | A node that has lost its replica, by a move or a split, says to try again, and `verify` did, without a look at the table. It now looks after 1 s, then 4, then 16. `AdminTest` verifies through a drain, and hung before. | `chaos`, whose closing checks took two minutes in four runs |
 
 ## Found by simulation
 
@@ -41,6 +49,8 @@ None of these gave a wrong answer. The rate is the share of seeds that failed in
 | A new layout of the rows was about to assume that versions are written again only in a replay. | A restarted leader's rows are ahead of its applied index, and its snapshot takes them to a node that never restarted. | an assertion in the simulated rows, 1 in 110 |
 | A hand-over never happened, and repairs queued behind it. | With a small backlog limit, the few records of an idle node made it "strained". The threshold has a floor. | 22 seeds in 30,000, minutes after the change |
 | A move of the control group never ended. | A dead old member held it up, so every newcomer was shunned, and then too few candidates were left to choose anew. | seed 20286, 1 in 30,000 |
+| Two replicas deposed each other for ever. | A change made that day, and a new leader that sent nothing until its first heartbeat: see [failover.md](failover.md). | seed 664, 1 in 3,000 |
+| Transactions waited for each other's memory for locks. | See [large-values.md](large-values.md). | seed 847, 1 in 3,000, once the seeds drew that limit |
 | Moves were given up as stuck in a run without faults. | The rate limit's allowance was capped at one part a tick, whatever rate was set: 100 MiB/s with the default sizes. | seed 22325, rerun as a seed that had once failed |
 
 ## Found by reading the storage against its contracts

@@ -11,7 +11,7 @@ docs/growth.md and docs/benchmarks.md; these are the earlier runs, and what came
 | `read` at several times its peak | 51% of the closed-loop rate, at twice the CPU each | Reads outside `transact` had no admission in the client. | 118% |
 | `steady`, 16 workers, an earlier storage build | Memory 132% (626 to 1,048 MiB, nearly flat from minute 12); throughput 83% | Not established. Throughput moved between 1,214 and 2,842 a second from minute to minute. | 108% and 114%, with 32 workers |
 | `failover` at 3,500 and 5,700 a second | No transaction over 1.7 s; p99 back in time in 4 of 8 cases | | |
-| `failover` at 16,100 a second | Up to 22 s | Open. Stalls of about a second recur while the returned node catches up, although it leads nothing. The longest time then climbs steadily, which suggests a queue on the hottest score (19 commits a second, at over 50 ms a turn). | Missed |
+| `failover` at 16,100 a second | Up to 22 s | Six causes, and a queue on the hottest score that multiplies them. | See [failover.md](failover.md). |
 
 The failover experiment at first stopped its load once the cluster was healthy, which left out the handing back of
 buckets. The two runs at low rates were made that way.

@@ -9,8 +9,8 @@ A model that wrote none of the system checked it from outside, through the publi
 No run gave a wrong answer or lost a commit. The check found seven faults, two by reading and five on real processes,
 of which three could lose data or serve stale data and one could end the cluster. All are fixed: see [bugs.md](bugs.md).
 
-**Not shown: an unbroken hour of `chaos`.** Each attempt ended early, as listed below, and after the last fix no hour was
-left. The install steps were followed without systemd.
+The check itself never had an unbroken hour of `chaos`: each attempt ended early, as listed below. The runs from seed 201 on
+were made later. The install steps were followed without systemd.
 
 ## Runs of `chaos`
 
@@ -27,8 +27,9 @@ left. The install steps were followed without systemd.
 | 107 | 15 min | 106,207 | 854,914 | passed |
 | 108 | 40 min | 354,392 | 4,204,863 | passed, with 89 kills of one node and 20 of all, 38 lost disks, 38 nodes replaced and 559 buckets |
 | 109, the last build | 13 min | 132,282 | 1,026,727 | passed |
+| 201, version 0.1.0 | 60 min | 473,738 | 5,729,305 | passed, with 124 kills of one node and 27 of all, 54 lost disks, 55 nodes replaced or drained and 788 buckets |
 
-With the restart rule off, the same command reports lost commits. [history-checker.md](history-checker.md) says what it
+All admin commands of a run go through one long-lived `Store`. With the restart rule off, the same command reports lost commits. [history-checker.md](history-checker.md) says what it
 took to get there.
 
 ## On separate machines
@@ -83,9 +84,9 @@ the log's syncs, the cluster does not come back, so it has teeth.
 
 - An idle bucket costs a heartbeat, not nothing ([replication-unit.md](replication-unit.md)).
 - A clock that jumps ahead costs more than time if the oracle then fails over: the next leader doesn't know of the jump, so
-  history becomes too old early. By reading; no answer is wrong.
+  history becomes too old early. By reading; no answer is wrong. Since fixed.
 - In three runs (seeds 9, 108 and 109) the closing checks took two minutes, which is one timeout, and then passed. The likely
-  cause, by reading and not confirmed: `verify` keeps asking a replica that has just moved away until its timeout.
+  cause, by reading and not confirmed: `verify` keeps asking a replica that has just moved away until its timeout. Since confirmed and fixed.
 - A group that has lost two of three disks has no way back but a backup, even though the third holds nearly everything.
 - Several speed targets are missed; docs/growth.md marks them. Speed, the design's scale, full and hung disks, and failed
   syncs were not checked here.

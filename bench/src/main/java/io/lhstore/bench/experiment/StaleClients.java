@@ -59,7 +59,8 @@ public final class StaleClients extends Experiment {
     void conduct(Lab lab) {
         warmUp(lab);
         lab.awaitRest();
-        try (Clients sleepers = connectAndLearn(lab, images)) {
+        try (Clients sleepers = connectAndLearn(lab, images, clientCount);
+                Clients understudies = connectAndLearn(lab, images, Math.ceilDiv(clientCount, 2))) {
             long fellAsleep = System.nanoTime();
             int before = lab.admin.status().buckets();
             lab.cluster.add();
@@ -67,10 +68,12 @@ public final class StaleClients extends Experiment {
             lab.awaitRest();
             lab.makeRoom();
             Lab.sleep(IDLE_SECONDS - Lab.secondsSince(fellAsleep));
-            try (Clients current = connectAndLearn(lab, Images.hints)) {
+            try (Clients current = connectAndLearn(lab, Images.hints, clientCount)) {
                 Lab.sleep(IDLE_SECONDS);
-                // Otherwise the crowd that goes first would warm the servers' caches for the other.
+                // Otherwise the crowd that goes first would warm the servers' caches for the other,
+                // and have the code for waking and forwarding compiled.
                 warmUp(lab);
+                rehearse(lab, understudies);
                 int atWaking = lab.admin.status().buckets();
                 lab.score.atLeast("splits slept through", atWaking - before, splits);
                 List<Statistics> asleep = statistics(sleepers);
@@ -96,6 +99,14 @@ public final class StaleClients extends Experiment {
         lab.score.include(crawl.audit(true));
     }
 
+    private void rehearse(Lab lab, Clients understudies) {
+        try (understudies) {
+            var crawl = new Crawl(understudies, DATA);
+            burst(lab, crawl);
+            lab.score.include(crawl.audit(true));
+        }
+    }
+
     private void scoreThroughput(Lab lab, Measurement stale, Measurement current) {
         double first = stale.slice(0, 1).perSecond();
         lab.score.report("commits in the first second", first);
@@ -112,12 +123,12 @@ public final class StaleClients extends Experiment {
     }
 
     /** Clients that have worked for a moment, and so have an image, a placement table and connections. */
-    private Clients connectAndLearn(Lab lab, Images mode) {
+    private Clients connectAndLearn(Lab lab, Images mode, int count) {
         Store.Builder builder =
                 lab.cluster.builder().hints(mode != Images.paper).frozenImage(mode == Images.frozen);
-        Clients clients = Clients.connect(clientCount, builder::connect);
+        Clients clients = Clients.connect(count, builder::connect);
         var read = new Read(clients, DATA);
-        Parallel.forEach(READS_TO_LEARN * clientCount, 64, client -> read.run(client, lab.random()));
+        Parallel.forEach(READS_TO_LEARN * count, 64, client -> read.run(client, lab.random()));
         lab.score.include(read.audit(true));
         return clients;
     }

@@ -5,7 +5,7 @@ public enum Setting {
     /** How often the node is ticked. */
     TICK_MILLIS(10),
     HEARTBEAT_MILLIS(100),
-    /** A follower campaigns after one to one and a half times this much silence. */
+    /** One follower of each group campaigns after this much silence, and the others after up to half as much again. */
     ELECTION_MILLIS(700),
     /** A node whose log has not synced for this long stops leading. */
     DISK_STALL_MILLIS(2000),

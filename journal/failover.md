@@ -1,0 +1,44 @@
+# Failover, and a node's return
+
+## The problem
+
+At 70% of the peak, `bench failover` met its targets on an idle machine, and had transactions of 22 s on a busy one. The
+fault itself cost about a second either way. The long waits came when the node returned.
+
+We polled every node's `/metrics` once a second, with five nodes on six cores at 20,700 crawls a second. That showed
+transactions of 2.0, 2.6, 1.6 and 2.7 s for the four faults, and these causes.
+
+| seen | cause | change |
+|---|---|---|
+| Each survivor had 22 to 65 MB queued for the returned node, its loop stalled for over 100 ms, and the cluster's rate fell by more than half | Every group opened its own window of 8 MiB at the same instant. | The groups that lag on one node share one window. |
+| No timestamps for a second, although the returned node led nothing | The oracle was handed to it, since its small log was current. The word to take over waited behind those 40 MB. By then the leader had resumed, so the late candidate deposed it, lost, and everybody waited out an election time. | A node that is catching up in any group, or was paused just now, is handed nothing. A leader deposed by a candidate that is behind campaigns again after a heartbeat or two. |
+| The returned node led three buckets while it installed six snapshots, with its loop 95% busy | Each group judged only its own replica. | The same. |
+| 12,400 forwards and 6,000 conflict checks on disk in the second after a pause ended | The requests that had piled up in its sockets, long since sent elsewhere | They are sent back, not forwarded. |
+| With those fixed: the loop 99% busy for two seconds after seven hand-overs at once | The code that leads had not been compiled. | A process takes its first three groups a second apart, and groups in use go one for each heartbeat. |
+| One transaction of 2.1 s in a run whose p99 was fine | A leader asked the dead node about a lock. Sharing no bucket with it, it waited 1.35 s. Found by adding up the timeouts, then reproduced in the simulator. | A node's own questions give up after 350 ms of silence. |
+
+A transaction touches about seven buckets, so it waits for the slowest of several elections. With random timeouts that was
+nearly the upper end, 1.05 s. Each group now has an heir, which campaigns after exactly the election time; the others wait
+a quarter to a half longer. If the heir's log is shorter, the one that refuses it campaigns at once. A new leader also
+sent nothing until its first heartbeat if it held over 8 MiB of log, as it does when a node has been down.
+
+## Why seconds became 22
+
+None of those lasts more than two seconds. The amplifier is the hottest score, which 0.12% of crawls write: 25 a second at
+that rate. It commits once a round, and a round takes about as long as a whole transaction. So when the median passes
+40 ms, that row's queue grows for as long as this lasts, while the other 99.9% go through. The longest time climbs by
+most of a second each second, and p99 shows nothing of it.
+
+That remains. When other work took the CPU away in mid-run, so that the load was no longer 70% of what the machine could
+do, the new code also had waits of 19 to 25 s. On six cores at 23,100 a second, with the first four changes, it had 4.0 and
+7.8 s: the returned node's compiler and catching up take two cores, and all six were then busy.
+
+## Wrong guesses, and what was not built
+
+- **That snapshots were the cause.** The worst stalls of the first run came after pauses, with no snapshot at all.
+- **That a deposed leader can campaign at the next tick.** Seed 664 had two replicas depose each other 1,800 times, because
+  each winner's first entry left only with its first heartbeat. That showed the missing first append. The wait is now random.
+- **Slowing the catch-up when the survivors are slow.** It would help only where nodes share cores, and it lengthens the time
+  with two replicas, and turns log tails into snapshots.
+- **Handing back only when the successor's loop is idle enough.** A cluster that is always busy would stay uneven.
+- **A shorter election time.** It would shorten the stall in proportion, and make a pause of 400 ms an election.
