@@ -8,7 +8,7 @@ lock 64 MiB, so the limit on locks can't be under 72 MiB. There is room for thos
 | step | outcome |
 |---|---|
 | Locks were counted five times a second, and only the node that took a prewrite looked. Now a node counts after every sixteenth of the limit, includes entries not yet applied, and says in its frames when it is full, so that the leaders of its buckets wait. A leader drops its second copy of a value once the entry is applied. | Still three of five out of memory. |
-| A checkpoint holds all locks, and was copied three times on its way to RocksDB. It now shares their bytes, and is copied once, off the heap. | None, in seven mixes of 3 to 8 nodes, up to 400 writers and 0.5 to 8 MiB. At most 140 MiB live after a full collection. |
+| A checkpoint holds all locks, and was copied three times on its way to RocksDB. It now shares their bytes, and is copied once, off the heap. | None, in six mixes of 3 to 8 nodes, up to 400 writers and 0.5 to 8 MiB. At most 140 MiB live after a full collection. |
 
 The wrong guess was that admission was the whole of it.
 
@@ -26,4 +26,5 @@ Eight transactions of 56 MiB then committed nothing in 20 s: each held a part of
 
 Waiting is not fair, so under a standing overload some writers reach their timeout: 25 of 48, at 20 s. A follower that is
 behind can't hold its leaders back, since one slow node would then stop writes. A snapshot's locks are copied once when it is
-installed, so a bucket that moves while it holds 64 MiB of locks could still be too much for the smallest node; that was not tried.
+installed, so a bucket that moves while it holds 64 MiB of locks might still be too much for the smallest node. Two runs with a restart and a drain under these
+loads ended no node.
