@@ -51,15 +51,51 @@ is dear, and a skip list misses on every step.
 - **That eight seconds warm a JVM.** `read` measured 0.6 times PostgreSQL after 8 s of warm-up, and 1.4 times after 20 s.
   The `crawl` comparison had 15 s and a search behind it, and `hot` only 8 s, so `hot` may be understated too.
 
+## Second pass
+
+At 42,800 a second on five nodes the first version used, in cores: the loops 4.2 (1.6 of it in the kernel), compactions and
+flushes 2.2, reads 1.1, the row writer 1.3, the log 0.7. [The storage steps](storage-layout.md) then halved all but the
+loops, which now bind: they are 88% busy while four of the twelve cores are idle. So the rest of this pass was about the loop.
+
+The host's other tenants moved a run by up to a third, more than any effect that we were looking for. Two methods got round that.
+One switches a variant on and off every second within a run. The other runs two builds *in one cluster*, on two nodes each, and
+compares the CPU of their loops, which see the same load at the same moment. The second resolves about 3%.
+
+All runs are closed loop with 800 or 1,000 at once. "Quiet" means that the VM waited under 4 s in all for its host's CPUs.
+
+| tried | result | method | kept |
+|---|---|---|---|
+| Search for a key during the confirmation round | 29,100 to 31,600 a second, each ±2,000; 300 to 275 µs | switched | yes |
+| Also answer from memory and the page cache on the loop | 48,900 and 47,200 a second at 165 and 170 µs, against 50,600 and 46,700 at 180 and 175 | quiet runs | yes, for the CPU |
+| A second thread for the sockets ([patch](threads.patch)) | 42,200 a second at 203 µs; 30,900 with reads off the loop too; 46,500 so on four nodes | quiet runs | no |
+| Seven nodes | 41,000 a second at 240 µs, with twice the frames | quiet run | no |
+| Four nodes | 45,500 a second at 149 µs, against 48,000 at 171 on five | quiet runs | a tie |
+| Three more nodes with `--role control`, for the oracle | A timestamp takes 0.3 ms and not 1.7. Five nodes: 52,800 against 48,000 a second. Four: 44,600 against 45,500. p99 rose by 3 and 16 ms. | quiet runs | no |
+| The parallel collector | 2% less in the loop | one cluster | no |
+| A heap that starts at its full size | A sixth as many pauses, but of 7 to 52 ms and not 3 to 28, probably since they touch fresh memory | one cluster | no |
+| A core of its own for each loop | 2% more on one node, 9% less on the other | one cluster | no |
+| Not reading a lock's cold key and value at its commit | nothing, though the profile gave it 5% | one cluster | no |
+| Turns 600 µs apart; a client's flushes 0.2 or 1 ms apart; four client threads; idle priority for compactions | nothing better than the noise of ±5% | switched | no |
+
+Wrong guesses of this pass:
+
+- **That a profile taken by attaching late names the right method.** It put 5% in a hash map's `shiftKeys`. With
+  `-XX:+DebugNonSafepoints` from the start, the same samples were cache misses in the caller.
+- **That removing such a miss saves its time.** The loop is about 85% busy at any high load, because it starts the next turn as soon
+  as there is anything to do. A small saving becomes a few more turns, each with its own frames.
+- **That idle cores could take the sockets.** Every hop gained two hand-offs, and frames are parsed on one core and used on another.
+  A read's time on the server rose from 1.5 to 2.1 ms.
+
 ## What is left
 
-At 42,800 a second on five nodes, in cores: the loops 4.2 (1.6 of it in the kernel, for sockets), compactions and
-flushes 2.2, reads 1.1, the row writer 1.3, the log 0.7. The loop's profile is flat: no method of ours has 4%, and most
-samples are cache misses. So the next gains are structural:
+At 48,000 a second on five nodes, a commit costs 171 µs: the loops 95, the row writer 23, draining its stage 22, flushes 14 and
+the log 14, with compactions on top in a long run. Of a loop's time, 29% is system calls, 12% parsing, 9% reads and 7% applying;
+no method of ours has 4%.
 
-1. **Depth.** p99 binds before the CPU does. The store commits about 52,000 a second when overloaded, but a transaction
-   is five round trips, each with a quorum inside, and one pause anywhere delays them all. Reading the disk during the
-   confirmation round would save one turn.
-2. **Values once.** The shared log and the value log each hold every page.
-3. **The hottest score.** At 42,000 a second over 400,000 pages it is written about 38 times a second, and a round takes
-   25 ms, so its queue grows without end (p99.9 of seconds). Less depth is the only cure that the promises allow.
+Four times PostgreSQL is about 60,000 a second. The CPU would just allow it. Latency does not: a turn takes 0.4 ms, a transaction
+waits for about twenty of them and two fsyncs, and with the slowest of five prewrites and the client's own queues the median is 19 ms
+and p99 50. A higher rate means longer turns, and more nodes mean more frames. What would help is fewer round trips, and the promises
+fix those: two for timestamps, one for reads and two for the commit, each with a quorum inside.
+
+The hottest score sets a limit of its own. Over 400,000 pages at 42,000 a second it is written 38 times a second, so a round of 25 ms
+lets its queue grow without end.
