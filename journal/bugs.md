@@ -51,6 +51,9 @@ None of these gave a wrong answer. The rate is the share of seeds that failed in
 | A move of the control group never ended. | A dead old member held it up, so every newcomer was shunned, and then too few candidates were left to choose anew. | seed 20286, 1 in 30,000 |
 | Two replicas deposed each other for ever. | A change made that day, and a new leader that sent nothing until its first heartbeat: see [failover.md](failover.md). | seed 664, 1 in 3,000 |
 | Transactions waited for each other's memory for locks. | See [large-values.md](large-values.md). | seed 847, 1 in 3,000, once the seeds drew that limit |
+| **A node stopped with an exception.** | As a deposed leader of the control group that did not know yet, it heard of a bucket on a node that had joined since. Such facts are ignored. | seed 14024, 1 in 25,000 |
+| A drain never ended. | A second drain was accepted for a node that was still empty, though the first counted on it. | seed 9331, 1 in 25,000 |
+| A third forward without faults. | A replica that was installing a snapshot forwarded by the table, although it knew the leader. | seed 12798 again, 1 in 25,000 |
 | Moves were given up as stuck in a run without faults. | The rate limit's allowance was capped at one part a tick, whatever rate was set: 100 MiB/s with the default sizes. | seed 22325, rerun as a seed that had once failed |
 
 ## Found by reading the storage against its contracts

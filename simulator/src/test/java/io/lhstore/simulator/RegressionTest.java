@@ -3,16 +3,23 @@ package io.lhstore.simulator;
 import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.core.control.Controller;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Configuration;
+import io.lhstore.protocol.wire.GroupFact;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.protocol.wire.Report;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.protocol.wire.Table;
 import io.lhstore.simulator.world.Host;
+import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +47,59 @@ class RegressionTest extends Script {
 
         sawIt.apply(skippedIt.since(sawIt.version()));
         assertThat(sawIt.member(up.getId())).isEqualTo(up);
+    }
+
+    @Test
+    void aControllerThatIsOutOfDateIgnoresBucketsOnNodesThatItDoesNotKnow() {
+        start(3, 1);
+        Controller deposed = new Controller(cluster.layout, settings, new Random(1), 0);
+        GroupFact.Builder moved = GroupFact.newBuilder()
+                .setConfigIndex(1000)
+                .setConfiguration(Configuration.newBuilder().addAllVoters(List.of(1, 2, 4)));
+        deposed.onReport(
+                Report.newBuilder()
+                        .setMember(cluster.layout.member(1))
+                        .addGroups(moved)
+                        .build(),
+                0);
+
+        assertThat(deposed.nextChange(0)).isNull();
+    }
+
+    @Test
+    void anEmptyNodeThatADrainCountsOnIsNotDrainedToo() {
+        start(3, 1);
+        Controller controller = new Controller(cluster.layout, settings, new Random(1), 0);
+        Member.Builder joining = Member.newBuilder().setAddress("n4:7400").setMachine("fourth");
+        controller.onReport(Report.newBuilder().setMember(joining).build(), 0);
+        controller.nextChange(0);
+
+        assertThat(controller
+                        .onAdmin(AdminRequest.newBuilder().setDrain(3).build())
+                        .getCode())
+                .isEqualTo(Response.Code.OK);
+        assertThat(controller
+                        .onAdmin(AdminRequest.newBuilder().setDrain(4).build())
+                        .getDetail())
+                .contains("add a node first");
+    }
+
+    @Test
+    void aReplicaThatInstallsASnapshotForwardsStraightToItsLeader() {
+        start(3, 2);
+        String key = keyIn(1, 2, "k");
+        put(key, "value");
+        Host emptied = leader(1);
+        Hold<PeerMessage> rows = hold(
+                PeerMessage.class,
+                message -> message.getSnapshotPart().getGroup() == 1
+                        && message.getSnapshotPart().getNumber() > 0);
+        restartEmpty(emptied);
+        until("the install begins", rows::hasCaught);
+        assertThat(id(leader(1))).isEqualTo(cluster.layout.replicas(1).getLast());
+
+        assertThat(await(ask(emptied, getAt(key, timestamp()))).getForwards()).isEqualTo(1);
+        rows.release();
     }
 
     @Test

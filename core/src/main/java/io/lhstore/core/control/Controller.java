@@ -69,7 +69,10 @@ public final class Controller {
         if (roster.hear(report, now)) {
             safePoint.hearCollectable(report.getCollectable());
             for (GroupFact fact : report.getGroupsList()) {
-                facts.hear(fact, report.getMember().getId());
+                // A leader that has been deposed, and doesn't know yet, may hear of nodes that joined since.
+                if (fact.getConfiguration().getVotersList().stream().allMatch(voter -> roster.find(voter) != null)) {
+                    facts.hear(fact, report.getMember().getId());
+                }
             }
         }
     }

@@ -5,6 +5,7 @@ import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Placement;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,7 +81,13 @@ final class Retirement {
     }
 
     private @Nullable String shortage(Host leaving) {
-        List<Placement> held = held(leaving);
+        List<Placement> held = new ArrayList<>(held(leaving));
+        if (leaving.live && !leaving.retired()) {
+            // Even if it is empty, the drains under way count on it.
+            roster.all().stream()
+                    .filter(host -> host.retired() && !host.removed())
+                    .forEach(host -> held.addAll(held(host)));
+        }
         List<Host> rest = Host.without(roster.all(), leaving).stream()
                 .filter(host -> host.live && SystemGroups.mayHost(host))
                 .toList();

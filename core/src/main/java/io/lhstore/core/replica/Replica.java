@@ -160,7 +160,7 @@ public final class Replica {
         empty();
     }
 
-    boolean isInstalling() {
+    public boolean isInstalling() {
         return machine == null && claim != NO_CLAIM;
     }
 

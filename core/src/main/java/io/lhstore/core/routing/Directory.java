@@ -36,6 +36,12 @@ public final class Directory {
     public int leaderOf(int group) {
         Replica replica = replica(group);
         if (replica == null) {
+            Replica installing = replicas.find(group);
+            if (installing != null
+                    && installing.isInstalling()
+                    && installing.raft().leaderId() != 0) {
+                return installing.raft().leaderId();
+            }
             int last = lastLeaders.get(group);
             return last != 0 && isUsable(last) ? last : firstUsable(context.layout.replicas(group));
         }
