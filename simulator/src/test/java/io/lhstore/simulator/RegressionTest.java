@@ -72,6 +72,12 @@ class RegressionTest extends Script {
         Controller controller = new Controller(cluster.layout, settings, new Random(1), 0);
         Member.Builder joining = Member.newBuilder().setAddress("n4:7400").setMachine("fourth");
         controller.onReport(Report.newBuilder().setMember(joining).build(), 0);
+        controller.onReport(
+                Report.newBuilder()
+                        .setMember(joining.setId(4))
+                        .setDiskFull(true)
+                        .build(),
+                0);
         controller.nextChange(0);
 
         assertThat(controller
