@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class Commit {
     /** More secondaries than this are sent through a window, with answers, so that they can't flood a node. */
     private static final int UNACKNOWLEDGED_KEYS = 64;
+
+    private static final long SCATTER = 0x9E3779B97F4A7C15L;
     /** Locks that clean-up does not reach in this time are left to those who find them. */
     private static final int CLEAN_UP_MILLIS = 3000;
 
@@ -58,8 +60,12 @@ final class Commit {
 
     /** A contended key, since the primary is unlocked first. Otherwise the shortest, since every lock names it. */
     private int choosePrimary() {
-        int shortest = 0;
-        for (int i = 0; i < writes.size(); i++) {
+        // Keys are in hash order, so the first of many would put every large transaction's primary in the same buckets.
+        int first =
+                writes.size() > UNACKNOWLEDGED_KEYS ? Math.floorMod(Long.hashCode(start * SCATTER), writes.size()) : 0;
+        int shortest = first;
+        for (int step = 0; step < writes.size(); step++) {
+            int i = (first + step) % writes.size();
             if (turns.ticketFor(key(i)) != 0) {
                 return i;
             }

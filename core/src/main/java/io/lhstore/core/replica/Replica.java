@@ -48,6 +48,7 @@ public final class Replica {
     private long resumeAt;
 
     private int knownLeader;
+    private long leaderChangedAt;
     private int epoch;
 
     Replica(int group, RaftState state, Replicas replicas, Context context) {
@@ -199,6 +200,13 @@ public final class Replica {
         return busy;
     }
 
+    /** Whether it has only just lost its leader, as in a hand-over, so that the next should soon be heard from. */
+    public boolean awaitsSuccessor() {
+        return knownLeader == 0
+                && leaderChangedAt > 0
+                && context.now() - leaderChangedAt < replicas.tuning.electionMillis();
+    }
+
     /** Whether it is a bucket's, knows its leader, and has for a while served nothing and applied nothing. */
     boolean isDormant() {
         return knownLeader != 0 && Groups.isBucket(group) && context.now() - activeAt > DORMANT_MILLIS;
@@ -254,6 +262,7 @@ public final class Replica {
         }
         if (raft.leaderId() != knownLeader) {
             knownLeader = raft.leaderId();
+            leaderChangedAt = context.now();
             reroute();
         }
         if (leader != null) {

@@ -51,6 +51,7 @@ public final class Directory {
         // A replica that a move has left behind hears from no leader again.
         Placement placement = context.layout.placement(group);
         return placement != null
+                        && !replica.awaitsSuccessor()
                         && placement.getTargetCount() > 0
                         && !placement.getTargetList().contains(context.self())
                 ? firstUsable(placement.getTargetList())
