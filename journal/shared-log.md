@@ -58,4 +58,5 @@ nothing then deleted the spares, and the test of reuse saw 41 files made for a l
 
 With pages compressed, the log was 3.1 GB of a node's 6.0 GB in one crawl run, and the value files 1.6 GB. Letting the
 rows point into the log would save the latter. It needs the place of each value inside a batch, which the log sees only
-as bytes; reads through the page cache; and a cleaner that parses batches. Not built. It is the largest saving left.
+as bytes; reads through the page cache; and a cleaner that parses batches. Not built: the log would have to grow, which
+[doubles the cost of a sync](storage-cost.md#values-once-not-built).

@@ -1,5 +1,7 @@
 # The layout of versions: stamps, a stage, and a value log
 
+This is the layout as first built. [storage-cost.md](storage-cost.md) has what changed in the stage, the cache and the cleaner.
+
 ## The problem
 
 A crawl commit is 15 row writes and 3 point reads over three replicas, and nearly every write is an overwrite that must
@@ -140,6 +142,7 @@ but the kernel goes on writing during the copy, so it is no state that a disk ev
 | ext4, 4 | 6, and 28 | No wrong answer, lost commit or damaged disk |
 | ext4, 3 | 24 | The same. The metrics showed the cleaner moving values. |
 | XFS, 3 | 23 | The same |
+| ext4, 4, after the changes in [storage-cost.md](storage-cost.md) | 20 | The same. Its keys fit the cache, so no sweep is likely to have run. |
 | ext4, 3, with the value log's syncs taken out | 1 | Caught: a node called its disk damaged |
 
 The backing files were in memory, so syncs were faster than a disk's. The runs include splits, snapshots and
@@ -170,7 +173,6 @@ Its findings are in [bugs.md](bugs.md). These held up, by reading:
 
 - A commit timestamp far in the future lifts the node's stamps with it, and clean-up there waits until the safe point
   catches up.
-- A clear empties the whole newest-version cache.
 - An open export holds back the node's clean-up.
 - A snapshot's versions are old, so the writer looks up each one as it installs them. This is not measured on data beyond
   memory.
