@@ -28,3 +28,9 @@ Waiting is not fair, so under a standing overload some writers reach their timeo
 behind can't hold its leaders back, since one slow node would then stop writes. A snapshot's locks are copied once when it is
 installed, so a bucket that moves while it holds 64 MiB of locks might still be too much for the smallest node. Two runs with a restart and a drain under these
 loads ended no node.
+
+A standing load of 8 MiB values keeps the smallest nodes from being healthy: 120 s after a wipe, with the load still on,
+buckets were catching up on nodes that had no fault. With 12 writers and no fault at all, the metrics show dropped frames and up
+to 50 MB of snapshots a second. A connection's queue holds 12 MiB and the tails 26 MiB, so a follower that misses a few frames
+needs a snapshot, while the other two go on at full speed. Holding writers back for a follower that is alive but behind would
+end that, and would let one slow disk set the pace of its buckets. It was not built.
