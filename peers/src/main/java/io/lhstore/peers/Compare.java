@@ -17,7 +17,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -209,12 +211,13 @@ public final class Compare implements Callable<Integer> {
             best = Optional.of(search.run(Plan.open(rate.get(), 1, seconds, seeds.nextLong())))
                     .filter(run -> run.total().keeps(RateSearch.P99_LIMIT));
         } else if (!concurrencies.isEmpty()) {
-            peak = search.run(Plan.closed(CROWD, warmUp, seconds, seeds.nextLong()));
-            List<Measurement> runs = new ArrayList<>();
+            Measurement warm = search.run(Plan.closed(CROWD, warmUp, SHORT_SECONDS, seeds.nextLong()));
+            Map<Integer, Measurement> runs = new LinkedHashMap<>();
             for (int atOnce : concurrencies) {
-                runs.add(atOnce == CROWD ? peak : search.run(Plan.closed(atOnce, 1, seconds, seeds.nextLong())));
+                runs.put(atOnce, search.run(Plan.closed(atOnce, 1, seconds, seeds.nextLong())));
             }
-            best = runs.stream().max(Comparator.comparingDouble(Measurement::perSecond));
+            peak = runs.getOrDefault(CROWD, warm);
+            best = runs.values().stream().max(Comparator.comparingDouble(Measurement::perSecond));
         } else {
             RateSearch.Result found = search.find(warmUp, seconds);
             curve.addAll(found.trials());
