@@ -44,6 +44,7 @@ public final class Driver {
     private @Nullable ScheduledFuture<?> alarm;
     private long flushedAt;
     private long networkGap;
+    private long spacedNanos;
     private long alarmAt = Long.MAX_VALUE;
 
     Driver(List<Address> addresses, @Nullable Tls tls, Options options) {
@@ -158,7 +159,8 @@ public final class Driver {
         } finally {
             // The conversion saturates, so "never" stays never.
             setAlarm(TimeUnit.MILLISECONDS.toNanos(engine.nextTick()));
-            busyNanos.addAndGet(nanos() - began);
+            busyNanos.addAndGet(nanos() - began - spacedNanos);
+            spacedNanos = 0;
             stepQueued.set(false);
             if (!events.isEmpty()) {
                 queueStep();
@@ -172,7 +174,7 @@ public final class Driver {
         networkGap = spacing.takeGapNanos();
         if (networkGap > 0) {
             // Spaced writes cost the same at any load, so another lane would double them and relieve nothing.
-            busyNanos.addAndGet(began - nanos());
+            spacedNanos = nanos() - began;
         }
     }
 
