@@ -8,7 +8,8 @@
   jump still made recent history too old. So did a restore, and a jump of over six hours ended open snapshots. The skipped
   stretches are now replicated with the ceiling, and every age is counted without them. Having each new leader wait a whole
   retention time would have needed no state, but daily restarts would then stop the clean-up of a day's retention for good.
-  `LeaderFaultsTest` has both cases.
+  The independent check then showed that failovers are skips too, since each starts at a ceiling up to 3 s ahead: 26 in 36 s
+  made a snapshot of 47 s too old, with a retention of 60. They are now recorded as well. `LeaderFaultsTest` has all three cases.
 - **A group that had moved away could be revived.** A member that missed the move could be elected by two former members
   whose disks had since been replaced, and fill them from its stale copy. A node now refuses a snapshot from a
   configuration that the table shows to be over.

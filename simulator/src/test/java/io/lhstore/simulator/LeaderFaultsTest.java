@@ -111,6 +111,25 @@ class LeaderFaultsTest extends Script {
     }
 
     @Test
+    void theJumpsOfManyFailoversDoNotAddUp() {
+        retentionMillis = 60_000;
+        start(3, 1);
+        put("k/", "old");
+        long snapshot = timestamp();
+        long end = world.now() + 52 * SECOND;
+        put("k/", "new");
+        for (int failovers = 0; failovers < 26; failovers++) {
+            Runnable resume = leader(Groups.ORACLE).pause();
+            world.run(1100 * MILLI);
+            resume.run();
+            timestamp();
+        }
+        world.run(end - world.now());
+
+        assertThat(send(getAt("k/", snapshot)).getValue().toStringUtf8()).isEqualTo("old");
+    }
+
+    @Test
     void anOpenSnapshotOutlastsAJumpOfMoreThanItsLimit() {
         retentionMillis = 1000;
         start(3, 1);

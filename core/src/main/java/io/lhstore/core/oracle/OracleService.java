@@ -47,6 +47,10 @@ public final class OracleService implements Service {
         lead = Timestamps.ofMillis(context.settings.get(Setting.CEILING_MILLIS));
         holdPeriod = new Period(context.clock, Limits.SNAPSHOT_HOLD_MILLIS);
         skips = new Skips(oracle.skips());
+        if (oracle.ceiling() > lead) {
+            // The last leader may have used none of what it had reserved.
+            skips.add(oracle.ceiling() - lead, oracle.ceiling());
+        }
         servingSince = context.now();
         tickedAt = servingSince;
         next = Math.max(1, oracle.ceiling());
