@@ -1,7 +1,7 @@
 # Scale: what grows with the cluster, and what stopped us
 
-The figures of today's product are in [docs/scale.md](../docs/scale.md). Separate machines were available for half an
-hour, so every run there was made once, and little was tuned.
+The figures of today's product are in [docs/scale.md](../docs/scale.md). The first four sections are about 0.1.0, which reached
+140,600 commits a second on 43 machines at a p99 of 424 ms, and the rest about what was changed then.
 
 ## Nothing grows, but nothing batches
 
@@ -33,7 +33,7 @@ clients, with `-Dturn=MICROSECONDS`. With 40 nodes and 24 generators, side by si
 
 More transactions at once did more than the floor. With both, the rate passes 150,000, though at over three times the latency
 limit and with 2,856 transactions failed. The floor is not shipped: a fixed 2 ms on each of about twenty hops would ruin a
-fast network. The next step is a floor that follows the measured round trip.
+fast network.
 
 ## Hot rows set a limit of their own
 
@@ -41,10 +41,88 @@ With ten scores a page, the hottest score was drawn 14 times a second in the fir
 queue grew to seconds. `--scores` now gives a large run a large key space without loading its pages. Even with a billion
 scores the hottest is drawn 14 times a second at 140,000, which a row cannot take at 188 ms a commit.
 
+## Space the writes, not the turns
+
+Nagle's algorithm spaces writes by the round trip, but can wait 40 ms for a delayed acknowledgement; it was not built. A floor
+on the turn also delays what a finished fsync allows. So only the socket writes wait, for a time that grows with the number of
+connections written to and with their handshake's round trip. The kernel has timed that already, and no code in the simulator changes.
+
+The constants were scanned under load, for 10 to 16 s each, so differences of 10 ms are noise:
+
+| nodes, load | writes a round trip, longest gap | p50 | typical p99 of a second |
+|---|---|---|---|
+| 32, 150,000/s, one spacing for all | 20, 2 ms | 62 ms | 135 ms |
+| | 12, 2 ms | 66 ms | 130 ms |
+| | 8, 4 ms | 74 ms | 105 ms |
+| 32, 150,000/s, peers and clients apart | 16 and 12, 2 ms | 60 ms | 115 ms |
+| | 10, 3 ms | 57 ms | 112 ms |
+| | 8, 4 ms (kept) | 54 ms | 97 ms |
+
+Short gaps lower the median and raise the tail, as the tunnel starts to queue. Spacing the peers apart took a request's time in
+its node from 8 ms to 5. The later rows also had 10 million pages instead of 6, which nearly halved the conflicts.
+
+Wrong guesses:
+
+- **That fewer peers would be enough at 16 nodes.** With six peers and almost no spacing a request still spent 6.3 ms in its node,
+  and the slowest machines' loops were 85% busy. The default placement was not tried at 32 nodes.
+- **That the earlier tail was all the network's.** With 600,000 pages, about 2.5% of transactions at this rate must conflict on
+  their page (computed, not measured), and a rerun doubles the latency. Then p99 is a rerun's.
+- **That choosing the faster machines would bring p99 under 100 ms.** That run shared the hosts with the oracle's, and was the worst.
+- **That ZGC would help the generators.** On four cores they fell behind. The parallel collector paused for 30 to 55 ms, and G1 with a
+  goal of 10 ms for 5 to 9.
+
+A cold client opened up to four lanes and kept them, each with its own connections, because the time of its writes counted as
+load. Spaced writes no longer count. The first version subtracted that time before adding the step's, so a review could see a negative
+load and close the only lane: 66 calls in 113 million failed in the first run of the oracle. No test covers that race, since it needs a
+real network; the next run had no failure in 122 million.
+
+## Third forwards without a fault
+
+Slow networks and disks in the simulator gave none. Stalls of whole nodes did ([scale-stalls.patch](scale-stalls.patch), which also
+prints each refusal's route). One kind was a gap in the design: handing a group back to its preferred leader changes no table, so no
+fence covers it. The refusal travels back through that very node, which now serves the request. The others followed elections, and remain.
+
+The same trace on 600 real nodes showed something else. In a bulk load, 152 clients' requests and 8,322 of the nodes' own were refused, in 35
+buckets, nearly all during a move:
+
+- The balancer had copied 2,841 replicas of an evenly hashed file. Sizes are a second old, and the file was doubling in seconds. It
+  now waits while the data grows by a tenth in 3 s.
+- A leader that had just handed over took itself for left behind, and guessed at the next leader. It now waits for the election.
+- The busiest of those buckets had numbers divisible by 32. Of equally short keys the first in hash order became the primary, so every large
+  transaction's primary, and every question about it, fell in the first hundredth of the hash space.
+
+| bulk load at 600 nodes, and a crawl after it | clients refused a third | replicas copied | locks rolled forward |
+|---|---|---|---|
+| 0.1.0 (36 generator machines, load only) | 3,542 | not counted | 1,000,000 |
+| With spacing, patience and the hand-back | 152 | 2,986 | 715,000 |
+| With those three fixes too | 0 | 175 | 489,000 |
+
+Each is one run, and the nodes' own refusals were not counted in the last. In the traced run there were 1,295 elections won in the load, against 1,443
+hand-overs begun, so most changes of leader were planned. The last run had more stalls and three times the conflicts in its load; the cause is not known.
+
+Locks that are rolled forward are not lost commits: a transaction that takes over 1.5 s is asked about, and the answer can overtake its
+own secondary commits. The questions were the harm, ten a second from each of its buckets. They now come at doubling intervals.
+
+## Slow is not silent
+
+72 audits once caused 7 million forwards, as clients took slow nodes for dead ones. Each false alarm now adds 200 ms to a client's
+patience, up to 2 s, and that wears off in 2 s for each. The audit also reads through one client, so that its reads share frames.
+All 72 then finished. The wait after waking fell from 25 s to 9, but there were also twice the generator machines, warm nodes and no
+name look-ups, so the shares of these changes are not known. Suspicions were not counted.
+
+## Idle replicas
+
+A profile showed no single cost: a third was the walk over all replicas at each heartbeat, a third their messages, and a quarter waking up.
+Skipping acknowledgements would have saved about a tenth, and was not built. Buckets untouched for 5 s now skip every other heartbeat. The
+benchmark's windows come while the JIT compiler still takes over 1% of a core, so the steady figure was taken separately.
+
 ## Relays
 
 A relay sent one combined request in every turn of its loop, so the oracle's load would have grown with the number and the
-speed of the relays. A dedicated relay now has at most two in flight. This was changed before the run and not compared.
+speed of the relays. A dedicated relay now has at most two in flight. That was not compared with no limit.
+
+Clients had three requests in flight, which capped 2,040 of them at 450,000 a second. With eight they reach 604,000, but the median rose from 14 ms to 27, most of it
+spent between relay and leader: spacing makes the leader wait up to 4 ms before its confirmation round, and again before it answers 72 relays.
 
 ## The control group
 
@@ -54,8 +132,7 @@ about 6,100. The first reports of a new file of 800,000 buckets made one call of
 
 ## Open
 
-- Waking 2,016 clients opens 1.2 million connections, and latency suffers for 25 s. Stale images hardly matter beside that.
-- 72 audits reading at once caused 7 million forwards and two time-outs. Probably clients took slow nodes for silent ones and
-  asked followers, which adds traffic to a full network.
-- Third forwards were refused in two runs with no injected fault. Elections were not counted in either.
-- Loading at full speed left a million locks to be rolled forward by others, so secondary commits were late or lost.
+- At 150,000 a second, p99 steps up by about 35 ms some 90 s into the load, about when old versions begin to be removed.
+- The oracle's leader should space its relays apart from its followers.
+- A row that all clients read sends all their packets to one machine.
+- `verify` carries every value four times to one machine. Digests would do.
