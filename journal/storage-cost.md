@@ -43,7 +43,7 @@ A lookup in RocksDB costs 10 to 30 µs even in memory, and there were far more t
   first, and was bad: link rows then renewed their entries for ever, and pushed out the pages' keys, so that the cleaner took
   a quarter of the benchmark's profile.
 - An entry that is read near the ring's end is appended again, a set has eight ways in one cache line, and a clear voids only
-  its range. These came together with the trial, and their shares are unknown: at a fifth of the size, reads went from 22,
+  its range. These came together with the trial, and their shares are unknown: at a fifth of the size, and with the larger stage too, reads went from that first try's 22,
   26, 18 µs to 12, 14, 16.
 - **`readAtOnce`** answers from the cache or the filter on the node's own thread. A large value comes from the page cache by
   `preadv2` with `RWF_NOWAIT`. A miss makes the kernel start the read on the caller's time, so 64 reads after one are not tried.
@@ -118,9 +118,9 @@ none of this changed, is given as a yardstick. These are samples of 25 to 50 s.
 
 | cleaner | its µs a commit | the writer's | result |
 |---|--:|--:|---|
-| Look up every value's key | 127 | 32 | It had only just begun, at about half of the pace that it needs. |
+| Look up every value's key | 127 | 32 | It had only just begun, and moved half as much as the next. |
 | A survey of all keys marks the live values, and only those are looked up | 160 to 185 | 22 to 25 | Held for two minutes while the machine was fast; collapsed when it was slow. |
-| **A sweep in key order moves the live values**, with no lookup | 129 to 140 | 41 to 42 | Held, at 96% of the CPU. The nodes had 640 MiB. |
+| **A sweep in key order moves the live values**, with no lookup | 129 to 140 | 41 to 42 | Held the rate at 96% of the CPU, with waits of 2 s. The nodes had 640 MiB. |
 
 The survey is the commit "Let the value cleaner survey the keys in order, and pace it". It lost because a lookup costs 100 µs
 or more here, the live values still needed one, and it was slow to start. The sweep knows a version from the iterator, and
@@ -135,6 +135,12 @@ restart and during a full merge. Such a node has 32 MiB for storage, and one of 
 A collapse fed itself. Once transactions were seconds old, the small node's 65,536 slots of recent writes sent three conflict
 checks a commit to the disk. Every node now has 262,144. Giving a small node's key filter more memory, and keeping large
 values' keys out of a cache that cannot hold them, changed reads from 361 to 348 µs, which is noise.
+
+**The full run then missed by far:** 3,297 a second at 1,112 µs a commit, with the machine at a load of 64 to 93 against 25 to 35
+in the samples. I had taken "held, at 96% of the CPU" for enough, and it was no margin at all; the samples already had waits
+of 2 s. There was no time for a second run, and it was not profiled. Version 0.1.0 had held 4,001 a second for 15 minutes at
+791 µs, with a p99.9 of 705 ms and one wait of 1.8 s. But it had no cleaner at work and no loop device, nodes of 512 MiB, and CPU
+priority over the machine's other work. The two were not run side by side, so a regression is not ruled out.
 
 ## A lost value file
 

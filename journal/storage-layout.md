@@ -109,8 +109,8 @@ the cleaner how much is live, and when an idle node should compact.
 
 ## Data beyond memory
 
-Three nodes of 512 MiB with 10.4 GiB between them, on four cores, at 4,000 commits a second (`bin/large-data`; the last
-run's figures are in docs/large-data.md). The machine's load was 45 to 80 throughout.
+Three nodes of 512 MiB with 10.4 GiB between them, on four cores, at 4,000 commits a second (`bin/large-data`, as it was
+then: no loop device, and the cleaner not yet at work). The machine's load was 45 to 80 throughout.
 
 | run | result |
 |---|---|
