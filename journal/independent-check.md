@@ -1,4 +1,6 @@
-# The independent check
+# The independent checks
+
+The first was of 0.1.0. [The second](#the-second-check) was of the changes since, and of the upgrade.
 
 A model that wrote none of the system checked it from outside, through the public client and commands, and by reading
 `raft`, `core`, `storage` and the client against the design's rules. Except where it says otherwise, runs were on one
@@ -90,3 +92,86 @@ the log's syncs, the cluster does not come back, so it has teeth.
 - A group that has lost two of three disks has no way back but a backup, even though the third holds nearly everything.
 - Several speed targets are missed; docs/growth.md marks them. Speed, the design's scale, full and hung disks, and failed
   syncs were not checked here.
+
+# The second check
+
+Another model that wrote none of the system checked commit 6e7f8c5 through the public client and commands, with tools
+that share no code with `bench`. No run gave a wrong answer or lost a commit: 434,132 commits,
+10,134,336 reads and 1,517,183 timestamps. The machine was shared, at a load of 25 to 90, so the times say little about speed.
+
+## Method
+
+| file in [independent-check/](independent-check/) | does |
+|---|---|
+| `Recorder.java` | Writes down every timestamp, write, outcome, get, listing and scan. Values are random, from empty to 8 MiB, and cluster around the sizes at which storage changes its ways. |
+| `check.py` | Builds each key's history from the commit timestamps, and demands the one right answer of every read. |
+| `faults.py` | Five nodes of 512 MiB, with buckets of 4 MiB, 10 s of retention and default settings. A run ends with a scan and a backup, both checked as reads, a clean `verify`, no locks, and no disk set aside. |
+
+```sh
+# As root, with JAVA_HOME at a JDK 25. NEW and OLD are unpacked release archives that all users may read.
+unshare --net journal/independent-check/faults.py /tmp/run upgrade 240 13 NEW OLD
+journal/independent-check/check.py /tmp/run 10 --doctor
+```
+
+`--doctor` falsifies a real record in 20 ways, and each was caught. That proved the checker and not the load: a build with
+`read-without-confirmation.patch` **passed** 150 s of `faults`. A leader that is cut off steps down about when its successor is
+elected, and busy clients learn of that at once. So `deposed` gives one node slow timers, and adds clients that sleep between
+reads. It found 154 stale reads in that build within 70 s, and none in the real one.
+
+## Findings
+
+| finding | outcome |
+|---|---|
+| History was not kept "to within 3 s". Each oracle failover jumps up to 3 s ahead, and the jumps added up. With the oracle's leader paused for 1.1 s about 26 times in 36 s, a timestamp was too old at 47 s of a 60 s retention. | Fixed in 6e7f8c5. The same test then gave 104 s. |
+| A rehearsal of `large` on 577c327, on overloaded cores, **failed**: two minutes after a disk was emptied, with the load still on, followers on two other nodes were still catching up. No answer was wrong. | Not fixed: see [large-values.md](large-values.md). The same scenario and seed passed on two later commits with six cores to itself, which does not show the fault gone. |
+| The changelog said that on a hot row no transaction "waits for seconds". In `calm` they took 5 s at the median and 28 s at most: 256 threads shared 30 commits a second, and no restraint can change that quotient. | The sentences are corrected. |
+| `node undrain` gets "there is no node 0" from 0.1.0 nodes, and changes nothing. | Documented. |
+
+## Runs
+
+All of these passed.
+
+| scenario | faults | commits | reads checked |
+|---|---|---|---|
+| `faults`, 480 s, seed 11 | 46 faults of 13 kinds: kills of one, two and all, pauses, cut links (one-way too), empty and old disks, drain and undrain, killed workers | 93,676 | 1,986,687 |
+| `power`, 300 s, seed 12 | 16 power cuts by [powercut.c](powercut.c), 4 of them on all nodes; pauses, cut links, clocks jumping by hours | 18,087 | 625,183 |
+| `clocks`, 200 s, seed 16 | The same clocks, and 7 power cuts of the oracle's leader | 10,985 | 521,257 |
+| `deposed`, 180 s, seed 6 | 14 leaders that clients reach and nodes do not, 10 of them with slow timers | 61,469 | 900,356 |
+| `large`, 90 s, seed 3 | 12 writers of 8 MiB values and 56 MiB transactions; 2 empty disks, a kill, a pause, a cut | 7,333 | 204,426 |
+| `calm`, 60 s, seed 15 | No faults; 256 threads on two rows | 8,406 | 241,003 |
+| `upgrade`, 240 s, seed 13 | From 0.1.0 node by node, with 29 faults on the way; clients of both builds | 61,731 | 1,440,952 |
+| `reopen`, 75 s, seed 14 | From 0.1.0 on all nodes at once, after `kill -9`; cut links and a pause | 3,929 | 172,153 |
+| Six virtual machines, 11 min | See below | 168,516 | 4,042,319 |
+
+In the local runs the value cleaner moved 6 GB and made 480 sweeps, and nodes installed 1,608 snapshots. Earlier, `faults`,
+`power`, `deposed` and `large` passed on 9c76785, `clocks` on aac34ff, and `faults` and `upgrade` on 577c327. Two more
+runs were stopped when the fix landed.
+
+The machines were five with 2 cores for the nodes (three of 512 MiB, two of 2 GiB) and one for clients of both builds, without
+TLS, at least 2 ms apart. The nodes began as 0.1.0 and were upgraded one by one, each by a power loss. Then came one more power loss on
+one node and four on all, five partitions among nodes (two one-way) and one from the clients, three pauses, 40 s of lost, late and
+repeated packets, clocks stepped twice to as much as 7 hours off, and a destroyed machine. Its buckets were rebuilt unaided. Two groups
+stayed under-replicated until `node remove`, presumably the oracle and control groups, which had no fifth node to go to.
+
+## The promises
+
+| promise | verdict | evidence |
+|---|---|---|
+| P1: acknowledged commits survive; any error but *unknown* means no commit; `outcome` is final | held | Every later read, and the closing scan and backup. |
+| P2: gets, listings and scans see exactly the commits below the snapshot, whole, in order and once, also of dead writers | held | No read was left undecided. 1,445 were of 1 MiB or more. |
+| A new snapshot holds all acknowledged commits; `snapshotAt(c + 1)` sees commit `c`; a transaction's gets see its writes | held | The order of timestamps in real time, across processes. |
+| P3: one of two concurrent writers at most | held | No two commits of a key overlap. |
+| P4: two forwards at most, and no refusal without faults | held | A third of the small calls used a frozen image. The count is the nodes' own. |
+| P5: no wrong answer without a quorum; only documented errors | held | `deposed`, partitions, power losses. |
+| P6: timestamps never repeat or go back, whatever the clocks | held | Every timestamp. |
+| P7: an empty or old disk catches up first | held | 9 empty and 4 old disks, seen only through P1 to P3. |
+| History lasts for the retention time | **broken, then fixed** | See above. The loaded runs test it weakly: their own old snapshots hold the safe point back, and only one read was too old. |
+| An open snapshot outlasts the retention time | held | Snapshots of 30 s and more. |
+| A cluster heals by itself after power loss, a new disk or a dead node; `undrain` cancels a drain | held, **but not under a standing overload of the largest values** | See above. |
+| Large values don't end a 512 MiB node | held | None ended. Resident memory reached 792 MiB, as docs/monitoring.md warns, and 463 MiB in the other scenarios. |
+| A hot row's restraint keeps waits short | **overstated** | See above. No update was lost. |
+| Data, backups, clients and commands of 0.1.0 keep working, and the builds mix | held | `upgrade`, `reopen`, the machines; an old backup restored. |
+| The limits of names, values and transactions; `Counter`; a function that throws; a future timestamp; exit codes 0 to 3 | held | One trial each on 9c76785, the calls with both clients on Java 17. |
+
+Not checked: speed and the design's scale, TLS and roles, five replicas, `node trust`, full or damaged disks, failed syncs,
+import and export, the console, and the six-hour limit of a snapshot.

@@ -1,0 +1,368 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lhstore.client.*;
+import io.lhstore.client.testing.Crashes;
+import java.io.*;
+import java.nio.file.*;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.util.*;
+import java.util.concurrent.*;
+import java.util.concurrent.atomic.*;
+import java.util.function.*;
+import java.util.stream.*;
+
+/**
+ * Loads a cluster through the public client until FOLDER/stop exists, and writes what it sent and got to FOLDER/NAME.rec.
+ * It judges nothing: check.py does, and describes the lines. All recorders of a run must be on one machine.
+ *
+ * <p>Usage: java -cp lhstore-client-all.jar Recorder.java ADDRESSES FOLDER NAME JOB=THREADS...
+ */
+public class Recorder {
+    /** Sizes around which the store changes its ways: value files, pages, reads from the page cache, early answers. */
+    static final int[] SIZES = {0, 30, 30, 30, 30, 200, 200, 200, 1000, 1000, 1500, 1500, 4070, 16_360, 16_360, 65_536};
+
+    static final int CHURN_KEYS = 80_000;
+    static final ScheduledExecutorService later = Executors.newScheduledThreadPool(8);
+    static final AtomicInteger unsettled = new AtomicInteger();
+    static final AtomicInteger grown = new AtomicInteger();
+    static OutputStream out;
+    static String name;
+    static Store[] stores;
+    static ThreadLocal<Store> sleepers;
+    static volatile boolean stopped;
+
+    public static void main(String[] args) throws Exception {
+        name = args[2];
+        out = new FileOutputStream(Path.of(args[1], name + ".rec").toFile());
+        Supplier<Store.Builder> builder = () -> Store.builder().addresses(args[0]).timeout(Duration.ofSeconds(30));
+        stores = new Store[] {
+            builder.get().connect(),
+            builder.get().timeout(Duration.ofSeconds(1)).connect(),
+            builder.get().hints(false).frozenImage(true).timeout(Duration.ofSeconds(5)).connect()
+        };
+        sleepers = ThreadLocal.withInitial(() -> builder.get().connect());
+        List<Thread> threads = new ArrayList<>();
+        for (String job : Arrays.asList(args).subList(3, args.length)) {
+            String[] parts = job.split("=");
+            for (int i = 0; i < Integer.parseInt(parts[1]); i++) {
+                threads.add(new Thread(() -> repeat(parts[0])));
+            }
+        }
+        threads.forEach(Thread::start);
+        while (!Files.exists(Path.of(args[1], "stop"))) {
+            sleep(200);
+        }
+        stopped = true;
+        for (Thread thread : threads) {
+            thread.join();
+        }
+        for (int i = 0; i < 300 && unsettled.get() > 0; i++) {
+            sleep(100);
+        }
+        for (Store store : stores) {
+            Statistics seen = store.statistics();
+            log("F", seen.maxForwards(), seen.forwardsOne(), seen.forwardsTwo(), seen.refusedThird());
+        }
+        System.exit(0);
+    }
+
+    static void repeat(String job) {
+        do {
+            long began = System.nanoTime();
+            String result = "ok";
+            int pause = 50;
+            try {
+                pause = run(job);
+            } catch (StoreException e) {
+                result = e.getClass().getSimpleName();
+            } catch (RuntimeException e) {
+                e.printStackTrace();
+                result = "UNDOCUMENTED";
+            }
+            log("J", job, result, began, System.nanoTime());
+            for (int left = random(2 * pause + 1); left > 0 && !stopped; left -= 200) {
+                sleep(Math.min(left, 200));
+            }
+        } while (!stopped);
+    }
+
+    /** Returns the mean pause before the next, in milliseconds. */
+    static int run(String job) {
+        Store store = stores[random(stores.length)];
+        switch (job) {
+            case "mix" -> {
+                List<Key> keys = some(1 + random(5), Recorder::common);
+                long asked = System.nanoTime();
+                long commit = transact(store, tx -> {
+                    get(tx, some(random(4), Recorder::common));
+                    return random(3) == 0 ? keys : get(tx, keys);
+                }, Recorder::smallOrNone);
+                if (random(2) == 0) {
+                    read(stores[random(stores.length)], view -> get(view, keys));
+                }
+                if (random(4) == 0) {
+                    int delay = random(2) == 0 ? 0 : random(16_000);
+                    later.schedule(() -> readAt(commit + random(2), asked, keys), delay, TimeUnit.MILLISECONDS);
+                }
+                return 40;
+            }
+            case "aged" -> {
+                long asked = System.nanoTime();
+                long then = issued(store.timestamp(), asked);
+                later.schedule(() -> readAt(then, asked, some(8, Recorder::common)), random(40_000), TimeUnit.MILLISECONDS);
+                return 50;
+            }
+            case "read" -> {
+                read(store, view -> get(view, some(8, () -> random(4) > 0 ? common() : random(2) == 0 ? churned() : old())));
+                return 15;
+            }
+            case "sleeper" -> {
+                // It has heard of no election since its last read, so it asks the leaders of a few seconds ago.
+                read(sleepers.get(), view -> get(view, some(24, () -> Key.of("r" + random(40), "c" + random(12)))));
+                return 2500;
+            }
+            case "list" -> {
+                String row = new String(common().row(), UTF_8);
+                String prefix = random(2) == 0 ? "c" : "c1";
+                read(store, view -> log("L", view.timestamp(), row + "/" + prefix, text(view.list(row, prefix))));
+                return 30;
+            }
+            case "scan" -> {
+                read(stores[0], view -> log("S", view.timestamp(), text(view.scan())));
+                return 40_000;
+            }
+            case "hold" -> {
+                read(stores[0], view -> {
+                    for (int i = 0; i < 60 && !stopped; i++) {
+                        try {
+                            get(view, some(8, () -> random(2) == 0 ? common() : churned()));
+                        } catch (UnavailableException e) {
+                            continue;
+                        }
+                        sleep(500);
+                    }
+                });
+                return 45_000;
+            }
+            case "hot" -> {
+                transact(stores[0], tx -> get(tx, List.of(Key.of("hot" + random(2), "n"), churned())), () -> value(30));
+                return 0;
+            }
+            case "grow" -> {
+                List<Key> keys = some(4, () -> Key.of(name + "-" + grown.incrementAndGet(), "v"));
+                transact(store, tx -> get(tx, keys), () -> value(500 + random(2500)));
+                return 100;
+            }
+            case "churn" -> {
+                transact(stores[0], tx -> some(40, Recorder::churned), () -> random(30) == 0 ? null : value(1100 + random(600)));
+                return 40;
+            }
+            case "big", "huge" -> {
+                boolean huge = job.equals("huge");
+                List<Key> keys = some(huge && random(6) == 0 ? 7 : 1, () -> Key.of("big" + random(huge ? 40 : 8), "v"));
+                transact(stores[0], tx -> keys, () -> value(huge || random(4) == 0 ? 8 << 20 : random(1 << 17 + random(7))));
+                read(stores[0], view -> get(view, keys));
+                return huge ? 4000 : 2500;
+            }
+            case "die" -> {
+                die(store);
+                return 400;
+            }
+            default -> throw new IllegalArgumentException(job);
+        }
+    }
+
+    /** The body reads, and returns the keys to write. */
+    static long transact(Store store, Function<Transaction, List<Key>> body, Supplier<byte[]> values) {
+        var last = new Object() {
+            long asked = System.nanoTime();
+            long startAsked;
+            long start;
+        };
+        try {
+            Transaction done = store.transact(tx -> {
+                if (last.start != 0) {
+                    log("A", last.start);
+                    last.start = 0;
+                }
+                last.startAsked = last.asked;
+                issued(tx.timestamp(), last.asked);
+                try {
+                    write(tx, body.apply(tx), values);
+                } catch (SnapshotTooOldException e) {
+                    log("Z", "open", last.asked, System.nanoTime());
+                    throw e;
+                }
+                last.start = tx.timestamp();
+                last.asked = System.nanoTime();
+                return tx;
+            });
+            issued(done.commitTimestamp(), last.asked);
+            log("C", last.start, done.commitTimestamp());
+            return done.commitTimestamp();
+        } catch (CommitUnknownException e) {
+            log("U", last.start);
+            settle(e.handle(), last.start, last.startAsked, 0);
+            throw e;
+        } catch (StoreException e) {
+            if (last.start != 0) {
+                log("A", last.start);
+            }
+            throw e;
+        }
+    }
+
+    static void die(Store store) {
+        long asked = System.nanoTime();
+        try (Transaction tx = store.begin()) {
+            long start = issued(tx.timestamp(), asked);
+            write(tx, get(tx, some(4, () -> Key.of("r" + random(300), "c" + random(12)))), Recorder::smallOrNone);
+            try {
+                if (random(5) == 0) {
+                    long commit = Crashes.stallAtLocks(tx, () -> sleep(random(2500)) && random(2) == 0);
+                    log(commit == 0 ? "A " + start : "C " + start + " " + commit);
+                    return;
+                }
+                Crashes.Stage stage = Crashes.Stage.values()[random(3)];
+                String handle = Crashes.dieAt(tx, stage);
+                log(stage == Crashes.Stage.PRIMARY_COMMITTED ? "P" : "A", start);
+                settle(handle, start, asked, random(4000));
+            } catch (CommitUnknownException e) {
+                log("U", start);
+                settle(e.handle(), start, asked, 0);
+            } catch (StoreException e) {
+                log("A", start);
+            }
+        }
+    }
+
+    static void settle(String handle, long start, long asked, int delay) {
+        unsettled.incrementAndGet();
+        later.schedule(() -> {
+            try {
+                Outcome outcome = stores[1].outcome(handle);
+                log(outcome.committed() ? "C " + start + " " + outcome.commitTimestamp() : "A " + start);
+            } catch (SnapshotTooOldException e) {
+                log("Z", "past", asked, System.nanoTime());
+            } catch (UnavailableException e) {
+                settle(handle, start, asked, 100);
+            } finally {
+                unsettled.decrementAndGet();
+            }
+        }, delay, TimeUnit.MILLISECONDS);
+    }
+
+    static void write(Transaction tx, List<Key> keys, Supplier<byte[]> values) {
+        StringJoiner line = new StringJoiner(" ");
+        for (Key key : keys) {
+            byte[] value = values.get();
+            if (value == null) {
+                tx.delete(key);
+            } else {
+                tx.put(key, value);
+            }
+            line.add(text(key, value));
+        }
+        log("W", tx.timestamp(), line);
+        log("Y", tx.timestamp(), text(keys.get(0), tx.get(keys.get(0)).orElse(null)));
+    }
+
+    static void read(Store store, Consumer<Snapshot> body) {
+        long asked = System.nanoTime();
+        try (Snapshot view = store.snapshot()) {
+            issued(view.timestamp(), asked);
+            body.accept(view);
+        } catch (SnapshotTooOldException e) {
+            log("Z", "open", asked, System.nanoTime());
+            throw e;
+        }
+    }
+
+    static void readAt(long timestamp, long asked, List<Key> keys) {
+        try (Snapshot view = stores[1].snapshotAt(timestamp)) {
+            get(view, keys);
+            log("J", "past", "ok", asked, System.nanoTime());
+        } catch (SnapshotTooOldException e) {
+            log("Z", "past", asked, System.nanoTime());
+        } catch (RuntimeException e) {
+            log("J", "past", e instanceof StoreException ? e.getClass().getSimpleName() : "UNDOCUMENTED", asked, System.nanoTime());
+        }
+    }
+
+    static List<Key> get(Snapshot view, List<Key> keys) {
+        Map<Key, byte[]> found = view.getAll(keys);
+        log("G", view.timestamp(), keys.stream().map(key -> text(key, found.get(key))).collect(Collectors.joining(" ")));
+        return keys;
+    }
+
+    static long issued(long timestamp, long asked) {
+        log("T", timestamp, asked, System.nanoTime());
+        return timestamp;
+    }
+
+    static Key common() {
+        return Key.of("r" + random(random(2) == 0 ? 40 : 300), "c" + random(12));
+    }
+
+    static Key churned() {
+        return Key.of("k" + random(random(8) == 0 ? CHURN_KEYS : CHURN_KEYS / 2), "v");
+    }
+
+    /** Also keys that are about to be made. */
+    static Key old() {
+        return Key.of(name + "-" + (grown.get() + 8 - random(random(2) == 0 ? 16 : grown.get() + 1)), "v");
+    }
+
+    static List<Key> some(int count, Supplier<Key> keys) {
+        return Stream.generate(keys).limit(count).distinct().toList();
+    }
+
+    static byte[] smallOrNone() {
+        int size = SIZES[random(SIZES.length)];
+        return random(6) == 0 ? null : value(size == 0 ? random(3) : size - 10 + random(40));
+    }
+
+    /** One in eight is mostly zeros, since the client compresses what it can. */
+    static byte[] value(int size) {
+        byte[] noise = new byte[random(8) == 0 ? Math.min(size, 20) : size];
+        ThreadLocalRandom.current().nextBytes(noise);
+        return Arrays.copyOf(noise, size);
+    }
+
+    static String text(Stream<Entry> entries) {
+        return entries.map(entry -> text(entry.key(), entry.value())).collect(Collectors.joining(" "));
+    }
+
+    static String text(Key key, byte[] value) {
+        String prefix = new String(key.row(), UTF_8) + "/" + new String(key.column(), UTF_8) + " ";
+        try {
+            return prefix + (value == null ? "-"
+                    : value.length + ":" + HexFormat.of().formatHex(MessageDigest.getInstance("SHA-1").digest(value), 0, 6));
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    /** Unbuffered, so that a killed recorder has written down every commit that it sent. */
+    static void log(Object... fields) {
+        byte[] line = Stream.of(fields).map(Object::toString).collect(Collectors.joining(" ", "", "\n")).getBytes(UTF_8);
+        synchronized (Recorder.class) {
+            try {
+                out.write(line);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    static int random(int bound) {
+        return ThreadLocalRandom.current().nextInt(bound);
+    }
+
+    static boolean sleep(int millis) {
+        java.util.concurrent.locks.LockSupport.parkNanos(millis * 1_000_000L);
+        return true;
+    }
+}

@@ -1,0 +1,290 @@
+#!/usr/bin/env python3
+"""Runs five nodes of 512 MiB and some recorders through a scenario, and then check.py. It needs root, for a network
+namespace of its own, in which each node has its own user and loopback address, so that links can be cut.
+
+Usage: unshare --net faults.py NEW_FOLDER SCENARIO SECONDS SEED BUILD [OLDER_BUILD]
+A build is an unpacked release archive. Scenarios: faults, power (with ../powercut.c: lost writes and jumping clocks),
+calm (hot rows, no faults), large (8 MiB values), deposed (leaders that clients reach and nodes don't),
+clocks (as power, with rare faults), upgrade (node by node, with faults), reopen (all nodes at once).
+"""
+import base64
+import gzip
+import hashlib
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import time
+import urllib.request
+from collections import Counter
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+folder, scenario, seconds, seed, new = Path(sys.argv[1]), sys.argv[2], int(sys.argv[3]), int(sys.argv[4]), sys.argv[5]
+old = sys.argv[6] if len(sys.argv) > 6 else new
+RETENTION = 10
+JOBS = "mix=6 read=3 list=1 grow=1 churn=2 die=1 big=1".split()
+SPECIAL_JOBS = {"large": ["huge=12"], "calm": ["hot=256"], "clocks": ["aged=4"], "deposed": ["sleeper=40", "mix=24"]}
+NODES = range(1, 6)
+nodes, builds, recorders, tally, peak = {}, dict.fromkeys(NODES, old), {}, Counter(), Counter()
+rng = random.Random(seed)
+
+
+def host(k): return f"127.0.1.{k}"
+def address(k): return f"{host(k)}:{16000 + k}"
+def data(k): return folder / f"n{k}" / "data"
+def say(*words): print(f"{time.monotonic():.1f}", *words, flush=True)
+def ip(words): subprocess.run(["ip", *words.split()], check=True)
+def nap(low, high): time.sleep(rng.uniform(low, high))
+
+
+CLUSTER = ",".join(map(address, NODES))
+
+
+def cli(*words, check=True):
+    done = subprocess.run([f"{new}/bin/lhstore", *map(str, words), "--cluster", CLUSTER], capture_output=True, text=True)
+    assert not check or done.returncode == 0, f"{words}: {done.returncode} {done.stdout} {done.stderr}"
+    return done.stdout
+
+
+def start(k):
+    data(k).mkdir(parents=True, exist_ok=True)
+    subprocess.run(["chown", "-R", str(5000 + k), data(k).parent], check=True)
+    preload = [f"LD_PRELOAD={folder}/powercut.so", "POWERCUT_SKEW=1"] if scenario in ("power", "clocks") else []
+    slow = ["--set", "election-millis=6000"] if scenario == "deposed" and k == 1 else []
+    nodes[k] = subprocess.Popen(
+        ["setpriv", f"--reuid={5000 + k}", "env", *preload, f"{builds[k]}/bin/lhstore", "node", "--data", data(k),
+         "--listen", address(k), "--join", CLUSTER, "--memory", "512MiB", *slow], cwd=folder,
+        stdout=open(folder / f"n{k}.log", "a"), stderr=subprocess.STDOUT)
+
+
+def kill(*victims):
+    for k in victims:
+        assert nodes[k].poll() is None, f"node {k} ended by itself with {nodes[k].returncode}"
+        peak[k] = max(peak[k], int(Path(f"/proc/{nodes[k].pid}/status").read_text().split("VmHWM:")[1].split()[0]) >> 10)
+        try:
+            for line in urllib.request.urlopen(f"http://{address(k)}/metrics", timeout=2).read().decode().splitlines():
+                if line.startswith("lhstore_") and "{" not in line:
+                    tally[line.split()[0]] += float(line.split()[1])
+        except OSError:
+            pass
+    for k in victims:
+        nodes[k].kill()
+    for k in victims:
+        nodes[k].wait()
+
+
+def healthy():
+    deadline = time.monotonic() + 120
+    while True:
+        for name, process in {**nodes, **recorders}.items():
+            assert process.poll() is None, f"{name} ended by itself with {process.returncode}"
+        status = json.loads(cli("status", "--json", check=False) or "{}")
+        if status.get("healthy"):
+            return status
+        assert time.monotonic() < deadline, f"not healthy after two minutes: {status.get('problems')}"
+        time.sleep(0.5)
+
+
+def record(name, build, jobs):
+    recorders[name] = subprocess.Popen(
+        [f"{os.environ['JAVA_HOME']}/bin/java", "-Xmx3g", "-XX:+UseParallelGC", "-cp", f"{build}/client/*", HERE / "Recorder.java",
+         CLUSTER, folder, name, *jobs], stderr=open(folder / f"{name}.log", "w"))
+
+
+def cut(senders, receivers, both_ways, meanwhile=lambda: nap(1, 6)):
+    """Clients still reach everybody."""
+    links = [(a, b) for a in senders for b in receivers]
+    links += [(b, a) for a, b in links if both_ways]
+    for verb in "add", "del":
+        rules = "".join(f"rule {verb} pref 10 from {host(a)} to {host(b)} blackhole\n" for a, b in links)
+        subprocess.run(["ip", "-batch", "-"], input=rules, text=True, check=True)
+        if verb == "add":
+            meanwhile()
+
+
+def others(*some): return [k for k in NODES if k not in some]
+def isolate(k): cut([k], others(k), True)
+def deaf(k): cut(others(k), [k], False)
+def mute(k): cut([k], others(k), False)
+
+
+def halve(k):
+    few = [k, rng.choice(others(k))]
+    cut(few, others(*few), True)
+
+
+def pause(k):
+    nodes[k].send_signal(signal.SIGSTOP)
+    nap(0.3, 5)
+    nodes[k].send_signal(signal.SIGCONT)
+
+
+def wake_isolated(k): cut([k], others(k), True, lambda: (pause(k), nap(1, 3)))
+
+
+def isolate_slow_node(_):
+    """Its timers run as on a slow clock, so it believes for seconds that it still leads."""
+    cut([1], others(1), True, lambda: nap(3, 6))
+    nap(4, 8)
+
+
+def crash(*victims):
+    kill(*victims)
+    nap(0, 4)
+    for k in victims:
+        start(k)
+
+
+def crash_two(k): crash(k, rng.choice(others(k)))
+def crash_all(_): crash(*NODES)
+
+
+def crash_oracle(_):
+    """Then it leaves the safe point time to move."""
+    status = healthy()
+    crash(int(next(n["address"] for n in status["nodes"] if n["id"] == status["oracleLeader"])[-1]))
+    nap(15, 30)
+
+
+def wipe(k):
+    kill(k)
+    shutil.rmtree(data(k).parent)
+    start(k)
+
+
+def old_disk(k):
+    copy = folder / "copy"
+    kill(k)
+    shutil.copytree(data(k), copy)
+    start(k)
+    healthy()
+    nap(2, 5)
+    kill(k)
+    shutil.rmtree(data(k))
+    copy.rename(data(k))
+    start(k)
+
+
+def drain_and_undrain(k):
+    node = next(n["id"] for n in healthy()["nodes"] if n["address"] == address(k))
+    cli("node", "drain", node)
+    nap(2, 10)
+    cli("node", "undrain", node)
+
+
+def kill_worker(_):
+    name = next(n for n in recorders if n.startswith("victim"))
+    recorders.pop(name).kill()
+    record(f"{name}x", new, ["mix=6"])
+
+
+def run_faults(faults, duration):
+    end, due = time.monotonic() + duration, []
+    while time.monotonic() < end:
+        due = due or rng.sample(faults, len(faults))
+        fault, k = due.pop(), rng.choice(NODES)
+        say(fault.__name__, k)
+        tally[fault.__name__] += 1
+        # The promises allow one lost or old disk at a time. Other faults may follow before the cluster has healed.
+        if fault in (wipe, old_disk):
+            healthy()
+        fault(k)
+        if fault in (wipe, old_disk) or rng.random() < 0.3:
+            healthy()
+        nap(1, 5)
+    healthy()
+
+
+def backup_as_scan():
+    cli("backup", folder / "backup")
+    with open(folder / "backup.rec", "w") as out:
+        out.write(f"S {json.loads((folder / 'backup/manifest.json').read_text())['timestamp']}")
+        for part in sorted(folder.glob("backup/part-*")):
+            for entry in map(json.loads, gzip.open(part)):
+                value = entry["value"].encode() if "value" in entry else base64.b64decode(entry["valueBase64"])
+                out.write(f" {entry['row']}/{entry['column']} {len(value)}:{hashlib.sha1(value).hexdigest()[:12]}")
+        out.write("\n")
+
+
+def set_up():
+    ip("link set lo up")
+    ip("rule add pref 100 table local")
+    ip("rule del pref 0")
+    for k in NODES:
+        ip(f"route add local 127.0.1.0/24 dev lo src {host(k)} table {k}")
+        ip(f"rule add pref 20 uidrange {5000 + k}-{5000 + k} table {k}")
+    if scenario in ("power", "clocks"):
+        subprocess.run(["cc", "-shared", "-fPIC", "-O2", "-o", folder / "powercut.so", HERE.parent / "powercut.c"], check=True)
+    for k in NODES:
+        start(k)
+    cli("init", "--buckets", 1, "--bucket-size", "4MiB", "--retention", f"{RETENTION}s")
+    healthy()
+
+
+def load_with_faults():
+    links = [isolate, wake_isolated, deaf, mute, halve, pause]
+    usual = [*links, crash, crash_two, crash_all, wipe, old_disk, kill_worker]
+    record("first", old, JOBS + ["scan=1", "hold=1"])
+    record("second", old if scenario == "reopen" else new, SPECIAL_JOBS.get(scenario, JOBS + ["hot=24", "aged=1"]))
+    record("victim", new, ["mix=6"])
+    time.sleep(10)
+    if scenario == "calm":
+        time.sleep(seconds)
+    elif scenario == "deposed":
+        run_faults([isolate_slow_node, isolate_slow_node, wake_isolated], seconds)
+    elif scenario == "clocks":
+        run_faults([crash_oracle], seconds)
+    elif scenario == "large":
+        run_faults([crash, pause, isolate, wipe], seconds)
+    elif scenario == "power":
+        run_faults([crash, crash, crash_all, crash_two, pause, wake_isolated, isolate], seconds)
+    elif scenario == "faults":
+        run_faults([*usual, drain_and_undrain], seconds)
+    else:
+        steps = [[k] for k in rng.sample(NODES, 5)] if scenario == "upgrade" else [NODES]
+        for step in steps:
+            run_faults(usual if scenario == "upgrade" else links, seconds / (len(steps) + 0.5))
+            say("upgrade", *step)
+            builds.update(dict.fromkeys(step, new))
+            crash(*step)
+            healthy()
+        run_faults(links, seconds / (2 * len(steps) + 1))
+
+
+def closing_checks():
+    (folder / "stop").touch()
+    for name, recorder in recorders.items():
+        assert recorder.wait(150) == 0, name
+    record("last", new, ["scan=1"])
+    assert recorders["last"].wait(150) == 0
+    recorders.clear()
+    backup_as_scan()
+    say(cli("verify").strip())
+    time.sleep(5)
+    status = healthy()
+    say("buckets", status["buckets"], "locks", status["locks"], "replicas", [n["replicas"] for n in status["nodes"]])
+    assert status["locks"] == 0, "locks are left"
+    kill(*NODES)
+    assert not list(folder.glob("n*/data/damaged")), "a node set its disk aside"
+
+
+folder.mkdir()
+signal.signal(signal.SIGTERM, signal.default_int_handler)
+failure = None
+try:
+    for stage in set_up, load_with_faults, closing_checks:
+        try:
+            stage()
+        except (AssertionError, subprocess.TimeoutExpired) as e:
+            failure = e
+            say("FAILED:", e)
+finally:
+    for process in [*nodes.values(), *recorders.values()]:
+        process.kill()
+(folder / "tally.json").write_text(json.dumps(tally, indent=0))
+say({name: n for name, n in tally.items() if not name.startswith("lhstore_")}, "peak MiB", dict(peak))
+sys.exit(subprocess.run([sys.executable, HERE / "check.py", folder, str(RETENTION)]).returncode or bool(failure))
