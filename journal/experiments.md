@@ -12,6 +12,9 @@ docs/growth.md and docs/benchmarks.md; these are the earlier runs, and what came
 | `steady`, 16 workers, an earlier storage build | Memory 132% (626 to 1,048 MiB, nearly flat from minute 12); throughput 83% | Not established. Throughput moved between 1,214 and 2,842 a second from minute to minute. | 108% and 114%, with 32 workers |
 | `failover` at 3,500 and 5,700 a second | No transaction over 1.7 s; p99 back in time in 4 of 8 cases | | |
 | `failover` at 16,100 a second | Up to 22 s | Six causes, and a queue on the hottest score that multiplies them. | See [failover.md](failover.md). |
+| `split-under-locks`, after the changes to hand-overs | 92 ms at a load of about 30 and 287 ms at about 50; 0.7 to 9.9 s on shared cores or with others writing 500 MB a second | The neighbours: the build that had taken 92 ms took 1,065 ms then, and the last build 688 ms straight after it. | Not settled |
+| `stale-clients` | 68 to 89% in the first second | In a profile of the generator, 70% of the stale crowd's extra CPU was the compiler, since that crowd went first. A third crowd now rehearses. | 102% and 55%. Not settled |
+| `growth`, 5 to 10 nodes | p99 32 ms against a quiet 10 | Not one cause: about 50 elections a second among 700 buckets, new JVMs that take up to four cores, and ten logs on one disk. | Missed |
 
 The failover experiment at first stopped its load once the cluster was healthy, which left out the handing back of
 buckets. The two runs at low rates were made that way.

@@ -42,3 +42,10 @@ do, the new code also had waits of 19 to 25 s. On six cores at 23,100 a second, 
   with two replicas, and turns log tails into snapshots.
 - **Handing back only when the successor's loop is idle enough.** A cluster that is always busy would stay uneven.
 - **A shorter election time.** It would shorten the stall in proportion, and make a pause of 400 ms an election.
+
+## Afterwards
+
+On a busy machine, at 70% of a peak of 21,220, the four faults' longest transactions took 2.4, 1.7, 1.1 and 2.4 s. Before, at 70%
+of 23,004, they had taken 2.6, 5.3, 9.6 and 22 s, and the killed nodes were healthy after 22 s and not 7. These are single runs under
+different neighbours, so the tests, each of which failed before, are the better evidence. p99 still did not come back within 50 ms
+during the two pauses, in which a second benchmark shared the disk.

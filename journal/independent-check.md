@@ -30,6 +30,7 @@ were made later. The install steps were followed without systemd.
 | 108 | 40 min | 354,392 | 4,204,863 | passed, with 89 kills of one node and 20 of all, 38 lost disks, 38 nodes replaced and 559 buckets |
 | 109, the last build | 13 min | 132,282 | 1,026,727 | passed |
 | 201, version 0.1.0 | 60 min | 473,738 | 5,729,305 | passed, with 124 kills of one node and 27 of all, 54 lost disks, 55 nodes replaced or drained and 788 buckets |
+| 202, after the changes to failover | 20 min | 128,949 | 1,282,761 | passed; the closing checks took 16 s |
 
 All admin commands of a run go through one long-lived `Store`. With the restart rule off, the same command reports lost commits. [history-checker.md](history-checker.md) says what it
 took to get there.
