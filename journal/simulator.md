@@ -71,3 +71,6 @@ Each was settled by what the store promises, not by a longer limit. The 60 s for
 
 On commit d1c0f9a, 100,000 seeds passed, in 322 s on 14 threads, and `bin/plants` caught all 21 planted bugs. The same
 100,000 had passed on 298eb9a, a few commits before.
+
+After the changes to failover, memory and storage, 100,000 seeds passed on 9c76785, where `bin/plants` again caught all 21, and
+once more on 6e7f8c5. Five seeds had failed on the way there: see [bugs.md](bugs.md).
