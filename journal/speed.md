@@ -86,6 +86,31 @@ Wrong guesses of this pass:
 - **That idle cores could take the sockets.** Every hop gained two hand-offs, and frames are parsed on one core and used on another.
   A read's time on the server rose from 1.5 to 2.1 ms.
 
+## Stalls once clean-up runs
+
+Version 0.1.0 was measured with 15 s of warm-up and trials of 8 s: 34,109, 39,059 and 28,125 a second, or 2.28, 2.60 and 2.14 times
+PostgreSQL. We took the target for met. But the value cleaner had hardly started in so short a run, and the larger stages of
+this pass put the first merge off to 100 s. So the next search had 90 s of warm-up. Its closed loop reached 51,000 to 58,000 a second,
+and its results were 3.01, 1.73 and **0.92** times. In the last, every trial missed for over half a minute, even at 18,866 a second.
+Version 0.1.0 was never measured this way, so we don't know whether this pass made the tail better or worse.
+
+One run at a fixed 36,000 a second, watched in steps of 6 s:
+
+| time | what ran | worst second's p99, ms | to disk, MB/s | mean sync, ms |
+|---|---|---|---|---|
+| 18 to 66 s | flushes only | 22 to 60, and **174** once | 400 to 470 | 0.5 to 0.6 |
+| 66 to 96 s | the cleaners too, moving 8 MB/s | 18 to 34 | 420 to 460 | 0.5 to 0.6 |
+| 96 to 132 s | all five nodes merge, on up to 2.7 cores | 26 to 71 | 490 to 580 | 0.6 to 0.7 |
+| 132 to 192 s | the cleaners, and discards of up to 390 MB/s | 23 to 72, and **152** once | 400 to 480 | 0.5 to 0.7 |
+
+The guess was that merges or discards stall the disk. This run doesn't show that: its two worst seconds fell outside the merge, and one
+came before any clean-up. Three more runs at that rate had a p99 of 38, 58 and 404 ms over 150 s, and were not watched. Their VM waited
+3, 3 and 10 s for the host's CPUs, so the host may have a part in it. [On separate machines](../docs/scale.md) p99 also stepped up
+once the safe point began to move.
+
+**The cause is not known**, and it is the next thing to find: one stall of 150 ms fails a trial of 10 s. It needs the longest
+sync, the longest turn and the collector's pauses for each second, and not means.
+
 ## What is left
 
 At 48,000 a second on five nodes, a commit costs 171 µs: the loops 95, the row writer 23, draining its stage 22, flushes 14 and

@@ -140,7 +140,16 @@ values' keys out of a cache that cannot hold them, changed reads from 361 to 348
 in the samples. I had taken "held, at 96% of the CPU" for enough, and it was no margin at all; the samples already had waits
 of 2 s. There was no time for a second run, and it was not profiled. Version 0.1.0 had held 4,001 a second for 15 minutes at
 791 µs, with a p99.9 of 705 ms and one wait of 1.8 s. But it had no cleaner at work and no loop device, nodes of 512 MiB, and CPU
-priority over the machine's other work. The two were not run side by side, so a regression is not ruled out.
+priority over the machine's other work. A second try, at a load of 75, fell behind in three of its first five minutes, before every
+cleaner had begun, and was stopped.
+
+To look for a regression, both versions then ran at the same time, on three cores each, with nodes of 512 MiB and no loop device,
+at 2,000 a second for 300 s. There was none, though so short a run says nothing about the cleaners.
+
+| | µs a commit | KB read, written | p99, ms | longest, ms |
+|---|--:|--:|--:|--:|
+| 0.1.0 | 1,256 | 14, 23 | 216 | 680 |
+| now | 1,242 | 16, 24 | 168 | 399 |
 
 ## A lost value file
 
