@@ -108,8 +108,14 @@ came before any clean-up. Three more runs at that rate had a p99 of 38, 58 and 4
 3, 3 and 10 s for the host's CPUs, so the host may have a part in it. [On separate machines](../docs/scale.md) p99 also stepped up
 once the safe point began to move.
 
-**The cause is not known**, and it is the next thing to find: one stall of 150 ms fails a trial of 10 s. It needs the longest
-sync, the longest turn and the collector's pauses for each second, and not means.
+Means had hidden it, so one more run counted the slow syncs and the slow turns of each node in each second. After its first 20 s it
+had 13 seconds with a p99 over 55 ms. The log's syncs took over 25 ms in eight seconds, **each time on four or five nodes at once**.
+They took over 100 ms in the two seconds that match the worst stall (p99 634 ms), about 122 s into the run, which is when the merges
+ended in the run above. A loop's turn passed 25 ms in only one second, during that stall. So the long stalls are the shared disk's, and not
+the loops'. Several lesser bad seconds had no slow sync.
+
+**What holds the disk up is not known**: the deletion of merged tables, the host, or both. It is the next thing to find, since one
+stall of 150 ms fails a trial of 10 s. The same run on a file system without `discard` would tell them apart.
 
 ## What is left
 
