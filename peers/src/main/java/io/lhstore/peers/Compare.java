@@ -209,8 +209,9 @@ public final class Compare implements Callable<Integer> {
         if (rate.isPresent()) {
             peak = search.run(Plan.closed(CROWD, warmUp, SHORT_SECONDS, seeds.nextLong()));
             // The generator's open loop is other code than its closed one, and is slow for its first seconds.
-            best = Optional.of(search.run(Plan.open(rate.get(), warmUp, seconds, seeds.nextLong())))
-                    .filter(run -> run.total().keeps(RateSearch.P99_LIMIT));
+            Measurement fixed = search.run(Plan.open(rate.get(), warmUp, seconds, seeds.nextLong()));
+            curve.add(new RateSearch.Trial(rate.get(), fixed));
+            best = Optional.of(fixed).filter(run -> run.total().keeps(RateSearch.P99_LIMIT));
         } else if (!concurrencies.isEmpty()) {
             Measurement warm = search.run(Plan.closed(CROWD, warmUp, SHORT_SECONDS, seeds.nextLong()));
             Map<Integer, Measurement> runs = new LinkedHashMap<>();

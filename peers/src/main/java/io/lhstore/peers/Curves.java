@@ -9,7 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 
-/** Latency against load: every open-loop run as CSV, and each workload's first round as an SVG plot. */
+/** Latency against load: every open-loop run as CSV, whole and by the second, and each workload's first round as an SVG plot. */
 final class Curves {
     private static final String[] COLORS = {"#0072b2", "#d55e00", "#009e73"};
     private static final int LEFT = 64;
@@ -26,6 +26,7 @@ final class Curves {
     static void write(List<Turn> turns, Path folder) throws IOException {
         Files.createDirectories(folder);
         Files.writeString(folder.resolve("latency.csv"), new Curves().csv(turns));
+        Files.writeString(folder.resolve("seconds.csv"), new Curves().seconds(turns));
         for (Compare.Job job : Compare.Job.values()) {
             List<Turn> plotted = turns.stream()
                     .filter(turn -> turn.job() == job
@@ -56,6 +57,30 @@ final class Curves {
                         total.millisAt(99.9),
                         total.maxMillis(),
                         trial.measurement().serverCpuMicrosPerCommit());
+            }
+        }
+        return text.toString();
+    }
+
+    private String seconds(List<Turn> turns) {
+        add("workload,system,round,offered,second,committed,p50_ms,p99_ms,max_ms,server_cores");
+        for (Turn turn : turns) {
+            for (RateSearch.Trial trial : turn.curve()) {
+                int second = 0;
+                for (Tally tally : trial.measurement().timeline()) {
+                    add(
+                            "%s,%s,%d,%.0f,%d,%d,%.2f,%.2f,%.2f,%.2f",
+                            turn.job(),
+                            turn.system(),
+                            turn.round(),
+                            trial.offered(),
+                            ++second,
+                            tally.committed(),
+                            tally.millisAt(50),
+                            tally.millisAt(99),
+                            tally.maxMillis(),
+                            tally.serverCpuNanos() / 1e9);
+                }
             }
         }
         return text.toString();
