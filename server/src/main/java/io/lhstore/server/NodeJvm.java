@@ -51,9 +51,9 @@ public final class NodeJvm {
         if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
             options.addAll(budget.isSmall() ? List.of("-XX:+UseSerialGC") : shortPauses());
         }
-        // A pause of any node holds up nearly every transaction, and a heap that may shrink is collected every second.
+        // A heap that may shrink is collected every second, and grows again into pages that HeapPages has not touched.
         if (!budget.isSmall() && overrides.stream().noneMatch(option -> option.matches("-Xmx.*|-XX:MaxHeapSize=.*"))) {
-            options.add("-Xms" + ((budget.heapBytes() / 2) >> 20) + "m");
+            options.add("-Xms" + (budget.heapBytes() >> 20) + "m");
         }
         return options;
     }

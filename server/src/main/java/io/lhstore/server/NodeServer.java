@@ -52,6 +52,9 @@ final class NodeServer {
 
     /** Serves until something fails, and throws that. Damaged data is set aside, and the node boots again. */
     static void run(NodeConfig config) throws IOException {
+        if (!config.memory().isSmall()) {
+            HeapPages.touchOnceInUse();
+        }
         while (true) {
             try {
                 new NodeServer(config, open(config)).serve();

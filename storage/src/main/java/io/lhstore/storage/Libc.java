@@ -5,10 +5,10 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 
 /** The C library, for what Linux offers and the JDK does not. */
-final class Libc {
+public final class Libc {
     private Libc() {}
 
-    static MethodHandle function(String name, FunctionDescriptor descriptor, Linker.Option... options) {
+    public static MethodHandle function(String name, FunctionDescriptor descriptor, Linker.Option... options) {
         Linker linker = Linker.nativeLinker();
         return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
     }
