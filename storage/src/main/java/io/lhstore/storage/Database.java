@@ -81,10 +81,15 @@ final class Database {
         state = families.get(2);
         unlogged = new WriteOptions().setDisableWAL(true);
         blockSizes = new BlockSizes(rocks, List.of(versions, notes));
-        run(() -> {
-            whenThereIsRoom(blockSizes::review);
-            whenThereIsRoom(() -> rocks.enableAutoCompaction(families));
-        });
+        try {
+            run(() -> {
+                whenThereIsRoom(blockSizes::review);
+                whenThereIsRoom(() -> rocks.enableAutoCompaction(families));
+            });
+        } catch (RuntimeException e) {
+            close(() -> {});
+            throw e;
+        }
     }
 
     /** Every use of the database goes through here, and none is nested in another. */
@@ -121,7 +126,7 @@ final class Database {
     }
 
     void write(WriteBatch batch) throws RocksDBException {
-        tuning.pacer.tookIn(batch.getDataSize(), sortedRuns() - tuning.sortedRuns);
+        tuning.pacer.tookIn(batch.getDataSize(), sortedRuns());
         whenThereIsRoom(blockSizes::review);
         whenThereIsRoom(() -> rocks.write(unlogged, batch));
     }

@@ -1,6 +1,7 @@
 package io.lhstore.storage;
 
 import org.rocksdb.RateLimiter;
+import org.rocksdb.RateLimiterMode;
 
 /**
  * Spreads the writes of flushes and compactions over time. A sync of the shared log waits for whatever else the disk
@@ -15,22 +16,24 @@ final class Pacer implements AutoCloseable {
     final RateLimiter limiter;
 
     private final long minBytesPerSecond;
+    private final int toleratedRuns;
     private long lastNanos = System.nanoTime();
     private double intake;
 
-    Pacer(long minBytesPerSecond) {
+    Pacer(long minBytesPerSecond, RateLimiterMode counted, int toleratedRuns) {
         this.minBytesPerSecond = minBytesPerSecond;
-        limiter = new RateLimiter(minBytesPerSecond, REFILL_MICROS);
+        this.toleratedRuns = toleratedRuns;
+        limiter = new RateLimiter(minBytesPerSecond, REFILL_MICROS, RateLimiter.DEFAULT_FAIRNESS, counted);
     }
 
     /** Follows a rise in what RocksDB takes in at once, and a fall slowly. It gives way as compactions fall behind. */
-    void tookIn(long bytes, long filesBehind) {
+    void tookIn(long bytes, long sortedRuns) {
         long now = System.nanoTime();
         double rate = bytes * 1e9 / Math.max(now - lastNanos, REFILL_MICROS * 1000);
         lastNanos = now;
         intake = Math.max(rate, (intake + rate) / 2);
         double allowed = Math.max((double) minBytesPerSecond, TIMES_THE_INTAKE * intake);
-        limiter.setBytesPerSecond((long) (allowed * (1 + Math.max(0, filesBehind) / 2.0)));
+        limiter.setBytesPerSecond((long) (allowed * (1 + Math.max(0, sortedRuns - toleratedRuns) / 2.0)));
     }
 
     @Override

@@ -16,6 +16,7 @@ import org.rocksdb.Env;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.Priority;
+import org.rocksdb.RateLimiterMode;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksObject;
 import org.rocksdb.SstFileManager;
@@ -51,9 +52,6 @@ final class Tuning implements AutoCloseable {
     final Pacer pacer;
     final int stageBytes;
 
-    /** RocksDB merges once there are this many. More cost less to write, and more to look a key up in. */
-    final int sortedRuns;
-
     final long newestCacheBytes;
     final long keyFilterBytes;
     private final BloomFilter bloom = new BloomFilter(10);
@@ -62,9 +60,14 @@ final class Tuning implements AutoCloseable {
 
     Tuning(long memoryBytes) throws RocksDBException {
         stageBytes = Math.clamp(memoryBytes / 18, (int) Math.min(memoryBytes / 12, SMALL_STAGE_BYTES), MAX_STAGE_BYTES);
-        sortedRuns = stageBytes > SMALL_STAGE_BYTES ? 12 : 8;
+        // RocksDB merges once there are this many. More cost less to write, and more to look a key up in.
+        int sortedRuns = stageBytes > SMALL_STAGE_BYTES ? 12 : 8;
         // The upper pace takes a whole core, and churns the page cache. A small node can spare neither.
-        pacer = new Pacer(Math.clamp(memoryBytes / 4, 10 << 20, 32 << 20));
+        long pace = Math.clamp(memoryBytes / 4, 10 << 20, 32 << 20);
+        // Where caches answer most lookups, a merge may take until the next is due. Counting its reads slows only it.
+        pacer = stageBytes > SMALL_STAGE_BYTES
+                ? new Pacer(pace, RateLimiterMode.ALL_IO, 2 * sortedRuns - 4)
+                : new Pacer(pace, RateLimiterMode.WRITES_ONLY, sortedRuns);
         long rest = memoryBytes - (long) STAGES_OF_MEMORY * stageBytes;
         // With little memory, RocksDB's indexes and filters need it most, and the key filter is no use if it is tiny.
         newestCacheBytes = Math.min(rest / (rest < SMALL_CACHES_BYTES ? 4 : 2), MAX_NEWEST_CACHE_BYTES);
