@@ -17,18 +17,26 @@ final class Packing {
     private static final byte LZ4 = 1;
     private static final int LZ4_HEADER_BYTES = 1 + Integer.BYTES;
     private static final int SMALLEST_COMPRESSED = 256;
-    private static final LZ4Compressor COMPRESSOR = LZ4Factory.safeInstance().fastCompressor();
-    private static final LZ4SafeDecompressor DECOMPRESSOR =
-            LZ4Factory.safeInstance().safeDecompressor();
+
+    /**
+     * Native code where there is any: a rare branch of the Java version makes the JVM compile it again, and all writers
+     * crawl meanwhile. It is loaded for the first large value.
+     */
+    private static final class Codec {
+        static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
+        static final LZ4SafeDecompressor DECOMPRESSOR =
+                LZ4Factory.fastestInstance().safeDecompressor();
+    }
 
     private Packing() {}
 
     static ByteString pack(ByteString value) {
         int size = value.size();
         if (size >= SMALLEST_COMPRESSED) {
-            byte[] packed = new byte[LZ4_HEADER_BYTES + COMPRESSOR.maxCompressedLength(size)];
+            byte[] packed = new byte[LZ4_HEADER_BYTES + Codec.COMPRESSOR.maxCompressedLength(size)];
             ByteBuffer.wrap(packed).put(LZ4).putInt(size);
-            int length = LZ4_HEADER_BYTES + COMPRESSOR.compress(value.toByteArray(), 0, size, packed, LZ4_HEADER_BYTES);
+            int length = LZ4_HEADER_BYTES
+                    + Codec.COMPRESSOR.compress(value.toByteArray(), 0, size, packed, LZ4_HEADER_BYTES);
             if (length < size - size / 16) {
                 return UnsafeByteOperations.unsafeWrap(packed, 0, length);
             }
@@ -49,6 +57,6 @@ final class Packing {
         if (size < 0 || size > Limits.VALUE_BYTES) {
             throw new IllegalStateException("a stored value is in a form that this client does not know");
         }
-        return DECOMPRESSOR.decompress(packed, LZ4_HEADER_BYTES, packed.length - LZ4_HEADER_BYTES, size);
+        return Codec.DECOMPRESSOR.decompress(packed, LZ4_HEADER_BYTES, packed.length - LZ4_HEADER_BYTES, size);
     }
 }
