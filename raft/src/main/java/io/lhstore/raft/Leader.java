@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -282,7 +281,7 @@ public final class Leader {
     }
 
     private void advanceCommit() {
-        long index = reachedByQuorum(p -> p.match, p -> p.provenMatch);
+        long index = Quorum.highest(voters, p -> p.match, p -> p.provenMatch);
         if (index >= firstIndex) {
             raft.commitThrough(index);
         }
@@ -290,31 +289,7 @@ public final class Leader {
     }
 
     private void countConfirmations() {
-        confirmedRound = Math.max(confirmedRound, reachedByQuorum(p -> p.round, p -> p.provenRound));
-    }
-
-    /** The highest number that a quorum has reached. */
-    private long reachedByQuorum(ToLongFunction<Progress> any, ToLongFunction<Progress> proven) {
-        long best = 0;
-        for (Progress voter : voters) {
-            best = highestIfReached(best, any.applyAsLong(voter), any, proven);
-            best = highestIfReached(best, proven.applyAsLong(voter), any, proven);
-        }
-        return best;
-    }
-
-    private long highestIfReached(
-            long best, long number, ToLongFunction<Progress> any, ToLongFunction<Progress> proven) {
-        if (number <= best) {
-            return best;
-        }
-        int anyCount = 0;
-        int provenCount = 0;
-        for (Progress voter : voters) {
-            anyCount += any.applyAsLong(voter) >= number ? 1 : 0;
-            provenCount += proven.applyAsLong(voter) >= number ? 1 : 0;
-        }
-        return Quorum.reached(voters.size(), anyCount, provenCount) ? number : best;
+        confirmedRound = Math.max(confirmedRound, Quorum.highest(voters, p -> p.round, p -> p.provenRound));
     }
 
     /** Asks those first who confirmed most recently. */

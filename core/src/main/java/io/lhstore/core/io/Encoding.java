@@ -1,11 +1,15 @@
 package io.lhstore.core.io;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Bytes that are made only as they are written out, on any thread, so that the heap needs no room for them. */
@@ -13,6 +17,12 @@ public final class Encoding {
     private interface Writer {
         void writeTo(CodedOutputStream output) throws IOException;
     }
+
+    /**
+     * A write of more than this comes from a field of the message, and not from the encoder's buffer, which is used
+     * again. Protobuf does not promise that, so {@code EncodingTest} checks it.
+     */
+    private static final int BUFFER_BYTES = 16 << 10;
 
     private final int size;
     private final Writer writer;
@@ -49,6 +59,33 @@ public final class Encoding {
 
     public int size() {
         return size;
+    }
+
+    /** The result shares its large byte strings with the message. */
+    public ByteString toByteString() {
+        List<ByteString> pieces = new ArrayList<>();
+        OutputStream collector = new OutputStream() {
+            @Override
+            public void write(int single) {
+                pieces.add(ByteString.copyFrom(new byte[] {(byte) single}));
+            }
+
+            @Override
+            public void write(byte[] bytes, int offset, int length) {
+                pieces.add(
+                        length > BUFFER_BYTES
+                                ? UnsafeByteOperations.unsafeWrap(bytes, offset, length)
+                                : ByteString.copyFrom(bytes, offset, length));
+            }
+        };
+        try {
+            CodedOutputStream output = CodedOutputStream.newInstance(collector, Math.min(BUFFER_BYTES, size));
+            writer.writeTo(output);
+            output.flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return ByteString.copyFrom(pieces);
     }
 
     /** Fills the buffer, which has exactly {@link #size} bytes, and returns it ready to be read. */

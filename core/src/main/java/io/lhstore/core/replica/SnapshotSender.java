@@ -1,9 +1,9 @@
 package io.lhstore.core.replica;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.io.Encoding;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.runtime.Context;
-import io.lhstore.core.runtime.Messages;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Range;
@@ -53,7 +53,8 @@ final class SnapshotSender {
                 && !restingUntil.containsKey(destination)
                 && transfers.stream().noneMatch(transfer -> transfer.destination.equals(destination))) {
             leader.snapshotStarted(node);
-            Transfer transfer = new Transfer(replica, leader, destination, Messages.encode(machine.save()));
+            Transfer transfer = new Transfer(
+                    replica, leader, destination, Encoding.of(machine.save()).toByteString());
             transfers.add(transfer);
             transfer.offer(machine);
         }

@@ -1,4 +1,4 @@
-package io.lhstore.core.runtime;
+package io.lhstore.core.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,8 +13,8 @@ import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
-/** Pins what {@link Messages#encode} assumes of protobuf: a shared piece of its buffer would be written over. */
-class MessagesTest {
+/** Pins what {@link Encoding#toByteString} assumes of protobuf: a shared piece of its buffer would be written over. */
+class EncodingTest {
     private static final int MESSAGE_BYTES = 8 << 20;
 
     private final SplittableRandom random = new SplittableRandom(1);
@@ -46,9 +46,10 @@ class MessagesTest {
     @Test
     void aLargeValueIsNotCopied() {
         byte[] value = new byte[1 << 20];
-        ByteString encoded = Messages.encode(Command.newBuilder()
-                .setValue(UnsafeByteOperations.unsafeWrap(value))
-                .build());
+        ByteString encoded = Encoding.of(Command.newBuilder()
+                        .setValue(UnsafeByteOperations.unsafeWrap(value))
+                        .build())
+                .toByteString();
         Arrays.fill(value, (byte) 1);
         assertThat(encoded.byteAt(encoded.size() / 2)).isEqualTo((byte) 1);
     }
@@ -61,7 +62,8 @@ class MessagesTest {
             bytes += value.size();
         }
         Commands message = commands.build();
-        int firstDifference = Arrays.mismatch(Messages.encode(message).toByteArray(), message.toByteArray());
+        int firstDifference =
+                Arrays.mismatch(Encoding.of(message).toByteString().toByteArray(), message.toByteArray());
         assertThat(firstDifference).isEqualTo(-1);
     }
 
