@@ -8,6 +8,10 @@ import org.rocksdb.RateLimiterMode;
  * has been given, so a burst of them shows in the latency of commits.
  */
 final class Pacer implements AutoCloseable {
+    /** RocksDB slows writes down from here on. */
+    static final int TOO_MANY_RUNS = 30;
+
+    private static final int SPEED_UP_BY_THEN = 12;
     private static final long REFILL_MICROS = 10_000;
 
     /** Tables are smaller than the batches that they come from, so this leaves room to write each about three times. */
@@ -33,7 +37,8 @@ final class Pacer implements AutoCloseable {
         lastNanos = now;
         intake = Math.max(rate, (intake + rate) / 2);
         double allowed = Math.max((double) minBytesPerSecond, TIMES_THE_INTAKE * intake);
-        limiter.setBytesPerSecond((long) (allowed * (1 + Math.max(0, sortedRuns - toleratedRuns) / 2.0)));
+        double behind = (double) Math.max(0, sortedRuns - toleratedRuns) / (TOO_MANY_RUNS - toleratedRuns);
+        limiter.setBytesPerSecond((long) (allowed * (1 + behind * (SPEED_UP_BY_THEN - 1))));
     }
 
     @Override

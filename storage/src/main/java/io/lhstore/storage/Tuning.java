@@ -64,7 +64,7 @@ final class Tuning implements AutoCloseable {
         int sortedRuns = stageBytes > SMALL_STAGE_BYTES ? 12 : 8;
         // The upper pace takes a whole core, and churns the page cache. A small node can spare neither.
         long pace = Math.clamp(memoryBytes / 4, 10 << 20, 32 << 20);
-        // Where caches answer most lookups, a merge may take until the next is due. Counting its reads slows only it.
+        // A large node can afford more runs, so a merge may take until the next is due. A flush has no reads to count.
         pacer = stageBytes > SMALL_STAGE_BYTES
                 ? new Pacer(pace, RateLimiterMode.ALL_IO, 2 * sortedRuns - 4)
                 : new Pacer(pace, RateLimiterMode.WRITES_ONLY, sortedRuns);
@@ -125,9 +125,9 @@ final class Tuning implements AutoCloseable {
                         memtable_whole_key_filtering=true
                         memtable_prefix_bloom_size_ratio=0.02
                         memtable_max_range_deletions=200
-                        level0_slowdown_writes_trigger=30
+                        level0_slowdown_writes_trigger=%d
                         level0_stop_writes_trigger=60
-                        """.formatted(memtable, 8 * memtable) + own)))
+                        """.formatted(memtable, 8 * memtable, Pacer.TOO_MANY_RUNS) + own)))
                 .setTableFormatConfig(new BlockBasedTableConfig()
                         .setBlockCache(cache)
                         .setCacheIndexAndFilterBlocks(true)
