@@ -19,13 +19,14 @@ final class Packing {
     private static final int SMALLEST_COMPRESSED = 256;
 
     /**
-     * Native code where there is any: a rare branch of the Java version makes the JVM compile it again, and all writers
-     * crawl meanwhile. It is loaded for the first large value.
+     * Loaded for the first large value. A rare branch of the Java version makes the JVM compile it again, and all writers
+     * crawl meanwhile. But before Java 25 the native one holds up collections, which can starve other threads of memory.
      */
     private static final class Codec {
-        static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
-        static final LZ4SafeDecompressor DECOMPRESSOR =
-                LZ4Factory.fastestInstance().safeDecompressor();
+        private static final LZ4Factory FACTORY =
+                Runtime.version().feature() >= 25 ? LZ4Factory.fastestInstance() : LZ4Factory.safeInstance();
+        static final LZ4Compressor COMPRESSOR = FACTORY.fastCompressor();
+        static final LZ4SafeDecompressor DECOMPRESSOR = FACTORY.safeDecompressor();
     }
 
     private Packing() {}
