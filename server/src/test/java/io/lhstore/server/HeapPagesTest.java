@@ -3,6 +3,7 @@ package io.lhstore.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +23,11 @@ class HeapPagesTest {
 
     @Test
     void aHeapBecomesResidentOnceItIsInUseAndKeepsItsContents() throws Exception {
+        int[] kernel = Arrays.stream(System.getProperty("os.version").split("\\D+"))
+                .limit(2)
+                .mapToInt(Integer::parseInt)
+                .toArray();
+        assumeTrue(Arrays.compare(kernel, new int[] {5, 14}) >= 0, "Linux 5.14 or later");
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(NodeJvm.options(BUDGET, List.of()));
