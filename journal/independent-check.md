@@ -2,7 +2,7 @@
 
 The first was of 0.1.0. [The second](#the-second-check) was of the changes since, and of the upgrade.
 [The third](#the-third-check) was of the changes to the cache, the catch-up and the limits on memory, and was
-[repeated](#the-repeat-on-81f625f) after its fixes, and [again](#the-repeat-on-285a2e7) after the last one.
+[repeated](#the-repeat-on-81f625f) after its fixes, and again on [285a2e7](#the-repeat-on-285a2e7) and [308c7c8](#the-repeat-on-308c7c8).
 
 A model that wrote none of the system checked it from outside, through the public client and commands, and by reading
 `raft`, `core`, `storage` and the client against the design's rules. Except where it says otherwise, runs were on one
@@ -366,3 +366,46 @@ The second round was added because the first left the restarted node only a mome
 
 Not checked on 285a2e7: `lag`, `lag-large`, `deposed`, `large`, `chaos`, the probes and the upgrades; the short primary through the loss of direct writes, which these
 machines keep; long keys that don't compress; and all that the third check left out, but for several machines.
+
+## The repeat on 308c7c8
+
+A sixth model that wrote none of the system read the changes since 285a2e7, and ran the release archive of 308c7c8, each scenario once and with a new seed. All passed,
+with no wrong answer or lost commit: 702,583 commits and 23,839,532 reads. **`bench steady` missed its target for throughput.** Each run but the last had an 8-core
+virtual machine to itself.
+
+The old scenarios hardly make a large node merge, so `merges` is new: the faults of `large`, under 200,000 more keys of about 800 bytes. So is `watch.py`, which samples each
+node's memory and what its merges write. `--doctor` caught its 21 forgeries in the record of `long`.
+
+| scenario | `MEMORY` | faults | commits | reads checked | snapshots installed | MiB merged on nodes of 3 GiB or more | peak resident MiB, by size |
+|---|---|---|---|---|---|---|---|
+| `faults`, 300 s, seed 71 | 3GiB,512MiB,1GiB | 26 | 94,686 | 3,009,680 | 324 | 22 | 430; 757; 1,848 |
+| `power`, 200 s, seed 72 | 3GiB,512MiB,1GiB | 24 | 40,399 | 1,187,812 | 89 | 26 | 451; 708; 1,825 |
+| `lag`, 150 s, seed 73 | 4GiB,1GiB,512MiB | 6 | 89,705 | 1,465,263 | 89 | 22 | 422; 746; 2,379 |
+| `upgrade` from 285a2e7, 200 s, seed 74 | 3GiB,512MiB,1GiB | 28 | 122,585 | 3,192,554 | 216 | 25 | 460; 739; 1,862 |
+| `large`, 90 s, seed 75 | 1GiB,3GiB,512MiB | 9 | 24,326 | 803,011 | 302 | 153 | **619**; 935; 2,063 |
+| `long`, 240 s, seed 76 | 512MiB,1GiB,3GiB | 20 | 45,276 | 2,848,477 | 230 | 75 | **566**; **1,049**; 2,826 |
+| `merges`, 300 s, seed 77 | 3GiB,3GiB,1GiB,4GiB,512MiB | 23 | 81,115 | 5,508,035 | 474 | 2,538 | 453; 911; 2,673; 3,529 |
+| `deposed`, 120 s, seed 78 | 3GiB,1GiB,512MiB | 11 | 73,019 | 1,368,882 | 82 | 23 | 436; 771; 1,830 |
+| `calm`, 60 s, seed 79 | 3GiB,1GiB,512MiB | 0 | 36,342 | 828,514 | 43 | 21 | 299; 709; 1,831 |
+| Six virtual machines, 7 min | 3GiB,512MiB,1GiB,4GiB,512MiB | See below | 95,130 | 3,627,304 | 45 or more | 142 | 503; 984; 2,555; 3,092 |
+
+In `lag` a commit came within 2.1 s of each death. In `calm` no request was refused for needing a third forward.
+
+The machines were five with 2 cores for the nodes and one for the recorders, without TLS, at least 2 ms apart. The load was the usual one, with `wide`, `aged` and long keys. There were
+four power losses on one node and two on all, two partitions among nodes (one one-way) and one between the clients and two nodes, a pause, and an emptied disk, which was healthy again
+in about 14 s. Last, a machine was destroyed. Its buckets were rebuilt unaided within about 45 s, and the cluster was healthy after `node remove`. No node ended by itself or set its
+disk aside. The closing scan and backup were right, `verify` was clean, and no lock was left.
+
+| change | result |
+|---|---|
+| The resident heap | Nodes of 3 GiB were at 1.6 to 1.8 GiB after 25 s of the usual load, and those of 285a2e7 at 0.5 to 0.7. No node of 3 GiB or more passed 92% of its memory. |
+| Native LZ4 | On the machines, three recorders shared keys: the new client on Java 25, which had loaded the native library, and the new on Java 17 and the old on 25, which had not. |
+| The quorum's counting, and the encoding of snapshots | By reading, the code only moved. |
+
+| finding | detail |
+|---|---|
+| **`lhstore bench steady` exited with 1**: the last minute's throughput was 87.5% of the third's, against a target of 90%. | That is 2,237 against 2,557 a second. The minutes ranged from 1,981 to 3,346, and the last five had a mean of 2,833 against 2,642 for the second five, so no decline shows. Rows (99%), log (93%) and memory (102%, at 1,277 MiB) were level. None of 13,130,571 checks was wrong, and no transaction failed. It ran once, with the nodes, the load and `watch.py` on 8 cores. Its nodes of 2 GiB keep the old pace of merges. |
+| Long keys still take small nodes beyond their memory: by 11% at 512 MiB, and 2% at 1 GiB. | It was 8% and 5% on 285a2e7. docs/monitoring.md warns only of 8 MiB values, which took 21% more. |
+
+Not checked on 308c7c8: power cuts during long merges, since `merges` only kills; the documented pace of an idle node's merges; whether the stalls at fresh memory are gone; kernels before 5.14;
+a client whose native library can't load; `lag-large`, `clocks`, `reopen`, `chaos`, the probes and upgrades from earlier builds; and all that the third check left out, but for several machines.

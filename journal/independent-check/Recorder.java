@@ -171,6 +171,14 @@ public class Recorder {
                 read(stores[0], view -> get(view, some(32, () -> fixed(random(FIXED_SIZES.length)))));
                 return 10;
             }
+            case "bulk" -> {
+                // The values are too small for the value files and don't compress, so they fill RocksDB's tables.
+                int first = 250 * random(800);
+                List<Key> keys = IntStream.range(first, first + 250).mapToObj(i -> Key.of("b" + i, "v")).toList();
+                transact(stores[0], tx -> keys, () -> random(30) == 0 ? null : value(700 + random(200)));
+                read(stores[0], view -> get(view, some(100, () -> Key.of("b" + random(200_000), "v"))));
+                return 30;
+            }
             case "wide" -> {
                 transact(stores[0], tx -> some(200, () -> Key.of("w" + random(2000), "v")), () -> value(20));
                 return 300;

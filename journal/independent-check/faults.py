@@ -7,7 +7,7 @@ A build is an unpacked release archive. Scenarios: faults, power (with ../powerc
 calm (hot rows, no faults), large (8 MiB values), deposed (leaders that clients reach and nodes don't),
 lag (a node dies while another catches up), lag-large (the same with 8 MiB values), clocks (as power, with rare faults),
 upgrade (node by node, with faults), reopen (all nodes at once), long (transactions of 600 rows of 8 KiB, and backups under load),
-long-alone (the same with no other load, and no faults but killed workers).
+long-alone (the same with no other load, and no faults but killed workers), merges (as large, with many small values, so that large nodes merge).
 MEMORY=2GiB,512MiB gives the nodes these sizes in turn. From 1 GiB on, a node has another collector and a longer log tail.
 """
 import base64
@@ -32,7 +32,7 @@ RETENTION = 10
 MEMORY = os.environ.get("MEMORY", "512MiB").split(",")
 JOBS = "mix=6 read=3 list=1 grow=1 churn=2 die=1 big=1 same=3 peek=2".split()
 SPECIAL_JOBS = {"large": ["huge=12"], "calm": ["hot=256"], "clocks": ["aged=4"], "deposed": ["sleeper=40", "mix=24"],
-                "lag": ["wide=1", "same=6", "churn=2"], "lag-large": ["wide=1", "huge=3"],
+                "merges": ["bulk=6"], "lag": ["wide=1", "same=6", "churn=2"], "lag-large": ["wide=1", "huge=3"],
                 "long": ["long=1", "longdie=3", "longread=3", "scan=2"], "long-alone": ["longdie=1", "longread=1", "scan=1"]}
 VICTIM_JOBS = {"long": ["mix=6", "long=2"], "long-alone": ["long=1"]}.get(scenario, ["mix=6"])
 NODES = range(1, 6)
@@ -284,7 +284,7 @@ def load_with_faults():
         run_faults([isolate_slow_node, isolate_slow_node, wake_isolated], seconds)
     elif scenario == "clocks":
         run_faults([crash_oracle], seconds)
-    elif scenario == "large":
+    elif scenario in ("large", "merges"):
         run_faults([crash, pause, isolate, wipe], seconds)
     elif scenario.startswith("lag"):
         run_faults([lag_then_lose_another], seconds)
