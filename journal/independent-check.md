@@ -404,7 +404,7 @@ disk aside. The closing scan and backup were right, `verify` was clean, and no l
 
 | finding | detail |
 |---|---|
-| **`lhstore bench steady` exited with 1**: the last minute's throughput was 87.5% of the third's, against a target of 90%. | That is 2,237 against 2,557 a second. The minutes ranged from 1,981 to 3,346, and the last five had a mean of 2,833 against 2,642 for the second five, so no decline shows. Rows (99%), log (93%) and memory (102%, at 1,277 MiB) were level. None of 13,130,571 checks was wrong, and no transaction failed. It ran once, with the nodes, the load and `watch.py` on 8 cores. Its nodes of 2 GiB keep the old pace of merges. |
+| **`lhstore bench steady` exited with 1**: the last minute's throughput was 87.5% of the third's, against a target of 90%. | That is 2,237 against 2,557 a second. The minutes ranged from 1,981 to 3,346, and the last five had a mean of 2,833 against 2,642 for the second five. That suggests noise, but each of the last four minutes was slower than the one before, and one run cannot settle it. Rows (99%), log (93%) and memory (102%, at 1,277 MiB) were level. None of 13,130,571 checks was wrong, and no transaction failed. It ran once, with the nodes, the load and `watch.py` on 8 cores. Its nodes of 2 GiB keep the old pace of merges. |
 | Long keys still take small nodes beyond their memory: by 11% at 512 MiB, and 2% at 1 GiB. | It was 8% and 5% on 285a2e7. docs/monitoring.md warns only of 8 MiB values, which took 21% more. |
 
 Not checked on 308c7c8: power cuts during long merges, since `merges` only kills; the documented pace of an idle node's merges; whether the stalls at fresh memory are gone; kernels before 5.14;
