@@ -15,10 +15,10 @@ import java.util.stream.IntStream;
  * come in blocks, and listening on a block's lowest port keeps other clusters out of it, in any process.
  */
 record FreePorts(ServerSocket claim) implements AutoCloseable {
-    /** Below the ports of outgoing connections, which could take a stopped node's. */
-    private static final int LOWEST = 20_000;
+    /** Below the ports of outgoing connections, which could take a stopped node's. Some systems start those at 16,384. */
+    private static final int LOWEST = 10_000;
 
-    private static final int BLOCKS = 340;
+    private static final int BLOCKS = 199;
     private static final int BLOCK_PORTS = 32;
     private static final int PORTS_FOR_ADDED_NODES = 20;
 
