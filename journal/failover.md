@@ -69,3 +69,21 @@ In the first of them the host took two of the VM's cores. [The current figures](
 
 Two tests had leaned on the old heirs. One needed a certain follower to win, and now arranges that. The other counted bytes on their way to a
 returned node, and counted them twice when a heartbeat had them sent again. [The third check](independent-check.md#the-third-check) looked at both.
+
+## With a resident heap
+
+After [the changes for the tail](tail.md#three-more-causes), one run each:
+
+| code | a second | figures missed, of eight | longest of the four faults, s | killed nodes healthy after, s | stolen by the host, s |
+|---|--:|--:|---|---|--:|
+| `285a2e7`, on another day | 29,400 | 5 | 2.01, 2.2, 2.1, 2.1 | 18, 19 | |
+| `2655665` | 29,400 | 1 | 3.0, 1.6, 1.3, 1.6 | 27, 54 | 7 |
+| `308c7c8` | 23,800 | 4 | 3.4, 2.06, 1.4, 1.6 | 29, 61 | 25, with the overload run |
+| `f3e9778`, before those changes, 15 minutes later | 23,800 | 4 | 2.3, 1.6, 2.5, 1.3 | 25, 37 | 190 |
+
+So these runs show no gain, and can't rule out that a killed node now takes longer to be healthy. It needed no snapshot; the time is the paced catch-up after a restart of 7 to 11 s.
+
+The first fault is the worst in both new runs. The second after it commits fewer than the offered rate, where later faults commit 1.6 times that at once. That fits
+[code that is compiled again](tail.md#three-more-causes) at its first rare path, but no log of the compiler was read for it. The longest time then climbs by half a second each second until the backlog is gone: the hottest row again.
+A store admits 4,096 transactions at once, so in a backlog each takes over 200 ms, and so does each turn on that row. Admitting fewer while a row has a queue would keep the turns short. It
+was not built, because it would also slow a store that is far from its cluster.

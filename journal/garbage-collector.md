@@ -39,7 +39,7 @@ at 35,000 a second. They had just restarted, so even the first had not shrunk ye
 | And 4 threads, promoting so, with the heap touched at the start | 15 | 82 | 4.8 | 12 |
 
 The clear gain is `-Xms`, which makes pauses a third as frequent as in a shrunken heap. The rest is one short run. Touching the heap was left
-out, since every idle node would take its memory at once. Nodes now promote at the first collection and aim at pauses of 15 ms, because a log
+out, since every idle node would take its memory at once. [That was a mistake](tail.md#three-more-causes), and the heap now has its full size from the start. Nodes now promote at the first collection and aim at pauses of 15 ms, because a log
 tail that grows while a replica is away would otherwise be copied again and again; those two were reasoned, and timed only as part of
 [failover](failover.md#at-full-size).
 

@@ -98,17 +98,60 @@ That host was short of cores throughout, and some transactions timed out, so the
 the merges, as the loops lost their cores. The change was taken back. Five nodes that are loaded alike merge at the same moment, so on shared
 cores the rate that holds is what is left beside five merges. Spreading them over time would give back about one core of twelve, by arithmetic; it was not built.
 
-## A tail that is not explained
+## The tail of longer runs
 
 On the final code a fixed 42,000 a second had a p99 of 766 ms, so we tried 32,000, and got 274, 272 and 285 ms, with the longest at 1.5 to 1.8 s. That was too
 alike for noise, and the search passed 36,000 to 44,000 between them. So the third run was watched from outside. The nodes committed 22, 42, 26, 29 and 41
 thousand in the first five seconds of the open loop, and then 31 to 34 in every second, right through the merges. `bin/compare --rate` warmed up in a
 closed loop and gave the open one a single second, and a percent of 150 s is a second and a half. The run above that gave 32.5 ms had had ten.
 
-We took that for the cause, and it now warms up at the rate too. **That did not cure it:** at 36,000, p99 was 178, 274 and 167 ms. Those runs were not
-watched, and the comparison prints no timeline, so we don't know whether their slow seconds came at the start, with the merges or with the host's pauses.
-The host took 4 s of CPU in the worst of them. Nor do we know why the one run through `lhstore bench crawl` was so much better. It was on `58b1fb6`,
-before the changes for long keys, but so were the second machine's bad runs. The next step is that timeline, from both generators in turns.
+We took that for the cause, and it now warms up at the rate too. **That did not cure it:** at 36,000, p99 was 178, 274 and 167 ms.
+
+## Three more causes
+
+The comparison now writes each second to `seconds.csv`. Beside it, one script read every thread's CPU time each second, and another read the loops'
+and logs' system calls and page faults every 10 ms. Each row is one run, on a host that was slower than before (240 to 260 µs a commit, not 210 to 230).
+
+| code | a second | seconds | p99, ms | what the slow seconds were |
+|---|--:|--:|--:|---|
+| `f3e9778` | 36,000 | 120 | 356 | Stalls of 100 to 250 ms in most seconds, one of over a second, and then the merges |
+| [The heap touched at the start](tail-pretouch.patch) | 36,000 | 120 | 434 | The frequent stalls were gone. The long one and the merges were left. |
+| The heap touched in the background | 36,000 | 150 | 537 | The host took up to 8 of the VM's cores, so this shows nothing. Its log of deoptimizations was useful. |
+| And merges spread out | 32,000 | 170 | 177 | Only the long stall |
+| And native LZ4 | 34,000 | 170 | **39.9** | A few seconds of 50 to 85 ms |
+
+**First touches of the heap.** In a stall no thread was blocked and no collector ran. One node's loop was 99% busy, two thirds of it in the kernel, and its log
+synced 2 to 9 times in 100 ms and not 70. That loop had about ten page faults in each such 100 ms, and none at other times. G1 was growing its young
+generation into huge pages that had never been used, and under this hypervisor each cost about 7 ms, which the guest counts as its own system time and not as stolen. A loop
+fills one every 7 ms. We had measured `-XX:+AlwaysPreTouch` [by the pauses](garbage-collector.md#pauses-on-busy-cores), and left it out, but the faults
+fall between them. It probably explains the one good run too, since pages that were freed a moment ago cost 0.1 ms; we did not check that.
+
+| | `cluster up`, five nodes of 8 GiB | an idle node |
+|---|---|---|
+| `-XX:+AlwaysPreTouch` (the patch, on `f3e9778`) | about 15 s until the load began, and every restart waits too | takes its whole heap |
+| **`HeapPages`**: `madvise` from a background thread, once an eighth is in use | about 8 s, as before | stays small at first |
+
+**One rare branch in the client's compressor.** The long stall came after about two million commits in every run, so we suspected a table of the
+generator's that doubles. It has none. `-Xlog:deoptimization` showed the same branch of the Java LZ4 compressor in both runs that had the log. The method fell back to slow code, and
+the generator's workers took 7 cores and not 4 while they committed almost nothing. So locks grew 100 ms old, and the nodes asked about a lock for the first time. That threw away their own
+hottest compiled methods, on all five at once: the compilers took 4.4 cores, and the stall of 0.3 s became one of 2 s. Native code has no such state.
+It is used only from Java 25 on, since a review pointed out that earlier collectors wait for it.
+
+The second half remains: a node's first use of a rare path, as in its first failover, costs a second or two of slow code.
+`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` forbids such speculation. On two nodes of four in one cluster, the loops then took 13.8 and 13.6 s of user
+time against 12.4 and 11.8, in fewer turns, and the drains twice as much. That was too dear.
+
+**Merges in step.** Five merges took 2.5 to 3 cores for 37 s, the loops waited up to a fifth of the time for a core, and p50 was 40 to 100 ms. The pace had
+counted only writes, and rose with every flush during a merge. On a large node it now counts a merge's reads too, and rises only from 20 sorted runs on. The
+merges then took 1.5 cores for 65 s. A lower pace for all writes was rejected on paper: with values that don't compress, flushes would fall behind. Staggering the nodes
+would help only where they share a machine. A review found that the later rise left too little speed before RocksDB's own brake, so it is now steeper.
+
+With all three, [34,000 a second held](../docs/performance.md#for-two-minutes) where the host took under 40 s of CPU in a turn, and not where it took 71 or 757. In
+the search that ended lowest, `vmstat` had 10 to 24% stolen through the failing trials. A transaction waits for about twenty turns of five loops, so it meets every pause of
+any of their cores, whereas PostgreSQL's other backends go on. That is reasoned; we did not take cores away on purpose.
+
+Wrong guesses: `Cells.shareBytes`, which is under 0.4% of a loop; the start of the open loop; and a hash map's `shiftKeys`, [for the second time](speed.md#second-pass).
+The lesson is that a whole run's p99 can't tell causes apart. Any one of the three was enough to miss the limit, so the first two fixes showed no gain in it.
 
 ## What is left
 
