@@ -25,3 +25,8 @@ ever wrote. The saved node advertises a name, and each run maps it to a random l
 The archive has one node. With three, two sound replicas would refill one that a new version misread as damaged, and the
 test could pass on lost data. The first generator waited for ever for a split: a bucket's size counts only the newest
 version of each key, after the client has packed it, so it was less than half of what had been written.
+
+## Ports of outgoing connections
+
+On a two-core VM, `CrashTest` could not restart a node: its port was in use. That machine gave outgoing connections the ports from 16,384 on, and local clusters took
+theirs from 20,000, on the belief that those start at 32,768. Clusters now take 10,000 to 16,367. The test is unchanged.
