@@ -5,20 +5,22 @@
 
   <groupId>io.lhstore</groupId>
   <artifactId>lhstore-parent</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <description>An LH* key-value store with snapshot transactions on Raft-replicated buckets.</description>
 
   <modules>
     <module>protocol</module>
+    <module>transport</module>
     <module>client</module>
     <module>raft</module>
     <module>core</module>
     <module>storage</module>
     <module>server</module>
+    <module>checker</module>
     <module>bench</module>
     <module>simulator</module>
-    <module>peers</module>
+    <module>lab</module>
     <module>cli</module>
     <module>ycsb</module>
     <module>examples</module>
@@ -37,6 +39,16 @@
       <dependency>
         <groupId>io.lhstore</groupId>
         <artifactId>lhstore-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.lhstore</groupId>
+        <artifactId>lhstore-transport</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.lhstore</groupId>
+        <artifactId>lhstore-checker</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -354,7 +366,7 @@
             <version>3.11.2</version>
             <configuration>
               <doclint>all,-missing</doclint>
-              <excludePackageNames>io.lhstore.client.driver,io.lhstore.client.engine,io.lhstore.client.net,io.lhstore.protocol.*</excludePackageNames>
+              <excludePackageNames>io.lhstore.client.driver,io.lhstore.client.engine,io.lhstore.transport,io.lhstore.protocol.*</excludePackageNames>
             </configuration>
             <executions>
               <execution>

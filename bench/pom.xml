@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.lhstore</groupId>
     <artifactId>lhstore-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
 
   <artifactId>lhstore-bench</artifactId>
@@ -16,6 +16,10 @@
     <dependency>
       <groupId>io.lhstore</groupId>
       <artifactId>lhstore-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lhstore</groupId>
+      <artifactId>lhstore-checker</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

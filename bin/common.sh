@@ -51,7 +51,7 @@ changed_since_build() {
 }
 
 is_stale() {
-  changed_since_build "$root"/pom.xml "$root"/{protocol,client,raft,core,storage,server,bench,cli}/{pom.xml,src/main}
+  changed_since_build "$root"/pom.xml "$root"/{protocol,transport,client,raft,core,storage,server,checker,bench,cli}/{pom.xml,src/main}
 }
 
 # Each build gets a folder of its own that never changes, so a rebuild can't replace jars under a running node.
@@ -65,6 +65,8 @@ build_if_stale() (
   touch "$next/stamp"
   # protoc leaves the classes of deleted messages behind.
   if changed_since_build "$root/protocol/src/main/proto"; then rm -rf "$root/protocol/target"; fi
+  # The jars of another version would be taken along.
+  rm -f "$root"/cli/target/lib/lhstore-*.jar
   if ! maven --quiet -Dquick -Dmaven.test.skip --threads 2 --projects cli --also-make package >"$root/build/log" 2>&1; then
     rm -rf "$next"
     head -n 30 "$root/build/log" >&2
@@ -78,3 +80,19 @@ build_if_stale() (
   mv -T "$root/build/next" "$root/build/current"
   find "$root/build" -maxdepth 1 -name 'jars.*' -mtime +7 -exec rm -rf {} +
 )
+
+# Builds the lab beside the current build, and sets $lab to its folder of jars.
+build_lab() {
+  build_if_stale
+  lab=$(readlink -f "$root/build/current")/lab
+  (
+    lock_build
+    [[ -e $lab/stamp && -z $(find "$root"/lab/{pom.xml,src/main} -newer "$lab/stamp" -print -quit) ]] && exit
+    rm -rf "$lab" "$root/lab/target/lib"
+    maven --quiet -Dquick -Dmaven.test.skip --projects lab --also-make package >"$root/build/log" 2>&1 ||
+      fail "the build failed: see $root/build/log"
+    cp -r "$root/lab/target/lib" "$lab"
+    cp "$root/lab/target/lhstore-lab.jar" "$lab"
+    touch "$lab/stamp"
+  )
+}

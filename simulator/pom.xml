@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.lhstore</groupId>
     <artifactId>lhstore-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
 
   <artifactId>lhstore-simulator</artifactId>
@@ -23,7 +23,15 @@
     </dependency>
     <dependency>
       <groupId>io.lhstore</groupId>
-      <artifactId>lhstore-bench</artifactId>
+      <artifactId>lhstore-checker</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -43,13 +43,15 @@ class ArchitectureTest {
     @ParameterizedTest(name = "{0} uses only {1}")
     @CsvSource({
         "protocol, protocol",
-        "client,   client protocol",
+        "transport, transport protocol",
+        "checker,  checker",
+        "client,   client transport protocol",
         "raft,     raft protocol",
         "core,     core raft protocol",
         "storage,  storage core raft protocol",
-        "server,   server storage core raft client protocol",
-        "bench,    bench server client protocol",
-        "cli,      cli bench server core client protocol"
+        "server,   server storage core raft client transport protocol",
+        "bench,    bench checker server client transport protocol",
+        "cli,      cli bench server core client transport protocol"
     })
     void modulesUseOnlyTheModulesBelowThem(String module, String allowed) {
         noClasses()
@@ -63,7 +65,7 @@ class ArchitectureTest {
     }
 
     @ParameterizedTest(name = "{0} is used only by {1}")
-    @CsvSource({"org.rocksdb.., storage", "io.netty.., client server bench", "picocli.., cli bench server"})
+    @CsvSource({"org.rocksdb.., storage", "io.netty.., transport client server bench", "picocli.., cli bench server"})
     void librariesStayInTheirModules(String library, String users) {
         noClasses()
                 .that()

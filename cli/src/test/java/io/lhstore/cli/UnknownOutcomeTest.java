@@ -2,11 +2,11 @@ package io.lhstore.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lhstore.client.net.Address;
-import io.lhstore.client.net.FrameDecoder;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.server.LocalCluster;
+import io.lhstore.transport.Address;
+import io.lhstore.transport.FrameDecoder;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;

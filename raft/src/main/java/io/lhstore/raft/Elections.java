@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class Elections {
     private final Raft raft;
     private final RaftLog log;
-    private final Host host;
+    private final RaftHost host;
     private final Tuning tuning;
     private final RandomGenerator random;
 
@@ -18,7 +18,7 @@ final class Elections {
     private boolean heir;
     private @Nullable Candidate candidate;
 
-    Elections(Raft raft, RaftLog log, Host host, Tuning tuning, RandomGenerator random) {
+    Elections(Raft raft, RaftLog log, RaftHost host, Tuning tuning, RandomGenerator random) {
         this.raft = raft;
         this.log = log;
         this.host = host;

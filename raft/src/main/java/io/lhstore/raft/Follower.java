@@ -9,10 +9,10 @@ import java.util.List;
 final class Follower {
     private final Raft raft;
     private final RaftLog log;
-    private final Host host;
+    private final RaftHost host;
     private long settled;
 
-    Follower(Raft raft, RaftLog log, Host host) {
+    Follower(Raft raft, RaftLog log, RaftHost host) {
         this.raft = raft;
         this.log = log;
         this.host = host;

@@ -20,7 +20,7 @@ public final class Leader {
 
     private final Raft raft;
     private final RaftLog log;
-    private final Host host;
+    private final RaftHost host;
     private final long firstIndex;
     private final Progress self;
     private final List<Progress> followers = new ArrayList<>();
@@ -36,7 +36,7 @@ public final class Leader {
     private long handOverDeadline;
     private int heir;
 
-    Leader(Raft raft, RaftLog log, Host host) {
+    Leader(Raft raft, RaftLog log, RaftHost host) {
         this.raft = raft;
         this.log = log;
         this.host = host;

@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica of one group. After any call, and after any action that it gave to {@link Host#afterSync}, the owner
+ * One replica of one group. After any call, and after any action that it gave to {@link RaftHost#afterSync}, the owner
  * applies {@link #nextCommitted} entries, and calls {@link #flush} soon.
  *
  * <p>A replica is <em>hollow</em> while it has no state machine: before its first snapshot, during an install, and
@@ -22,7 +22,7 @@ public final class Raft {
 
     private final int group;
     private final int self;
-    private final Host host;
+    private final RaftHost host;
     private final Tuning tuning;
     private final RandomGenerator random;
     private final RaftLog log;
@@ -43,7 +43,13 @@ public final class Raft {
 
     /** Starts as an unproven follower. The default state is that of a replica that has seen nothing. */
     public Raft(
-            int group, int self, RaftState state, boolean hollow, Host host, Tuning tuning, RandomGenerator random) {
+            int group,
+            int self,
+            RaftState state,
+            boolean hollow,
+            RaftHost host,
+            Tuning tuning,
+            RandomGenerator random) {
         this.group = group;
         this.self = self;
         this.hollow = hollow;

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /** A replica with its host: a disk that syncs when the simulation says, and a state machine that is only an index. */
-final class SimulatedReplica implements Host {
+final class SimulatedReplica implements RaftHost {
     static final Tuning TUNING = new Tuning(10, 100, 40);
 
     record Disk(RaftState state, boolean hollow) {

@@ -1,7 +1,7 @@
 package io.lhstore.server;
 
-import io.lhstore.client.net.Tls;
 import io.lhstore.server.net.Role;
+import io.lhstore.transport.Tls;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;

@@ -1,13 +1,13 @@
 package io.lhstore.server;
 
-import io.lhstore.client.net.Address;
-import io.lhstore.client.net.Tls;
 import io.lhstore.core.node.MisconfiguredException;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.server.net.NetworkConfig;
 import io.lhstore.server.net.Role;
+import io.lhstore.transport.Address;
+import io.lhstore.transport.Tls;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -1,8 +1,8 @@
 package io.lhstore.server;
 
 import io.lhstore.client.Store;
-import io.lhstore.client.net.Address;
 import io.lhstore.server.net.Caller;
+import io.lhstore.transport.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

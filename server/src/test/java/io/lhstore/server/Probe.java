@@ -1,10 +1,10 @@
 package io.lhstore.server;
 
-import io.lhstore.client.net.Address;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.server.net.Caller;
+import io.lhstore.transport.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;

@@ -2,7 +2,7 @@ package io.lhstore.simulator;
 
 import static io.lhstore.simulator.world.World.MILLI;
 
-import io.lhstore.bench.history.History;
+import io.lhstore.checker.History;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Options;
 import io.lhstore.client.engine.Transport;

@@ -3,13 +3,13 @@ package io.lhstore.simulator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import io.lhstore.bench.history.Attempt;
+import io.lhstore.checker.Attempt;
 import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.Outcome;
+import io.lhstore.client.engine.CommitStage;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
-import io.lhstore.client.testing.Crashes.Stage;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.world.FrameText;
@@ -136,7 +136,7 @@ final class Recorded {
         });
     }
 
-    CompletableFuture<Long> dieAt(Stage stage) {
+    CompletableFuture<Long> dieAt(CommitStage stage) {
         return start().thenCompose(started -> {
             attempt.committing();
             return txn.dieAt(writes, stage).whenComplete((timestamp, failure) -> {

@@ -3,10 +3,10 @@ package io.lhstore.simulator;
 import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 
-import io.lhstore.bench.history.History;
+import io.lhstore.checker.History;
 import io.lhstore.client.Statistics;
+import io.lhstore.client.engine.CommitStage;
 import io.lhstore.client.engine.Options;
-import io.lhstore.client.testing.Crashes.Stage;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Groups;
@@ -233,10 +233,10 @@ final class Scale {
 
     /** At one instant: workers die at every stage, the oracle's leader crashes, and a machine is replaced. */
     private void breakThings() {
-        List<Stage> stages = List.of(Stage.values());
+        List<CommitStage> stages = List.of(CommitStage.values());
         for (int i = 0; i < workers.size() / 10; i++) {
             Worker dying = helper();
-            Stage stage = stages.get(i % stages.size());
+            CommitStage stage = stages.get(i % stages.size());
             dying.launch(() -> dying.abandon(this::visitAtRisk, stage), done -> {});
         }
         world.after(20 * MILLI, () -> {

@@ -4,8 +4,8 @@ import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.UnavailableException;
+import io.lhstore.client.engine.CommitStage;
 import io.lhstore.client.engine.Engine;
-import io.lhstore.client.testing.Crashes.Stage;
 import io.lhstore.simulator.Programs.Program;
 import io.lhstore.simulator.world.World;
 import java.util.ArrayList;
@@ -91,7 +91,7 @@ final class Worker {
     }
 
     /** Leaves its locks to whoever finds them. */
-    CompletableFuture<?> abandon(Program program, Stage stage) {
+    CompletableFuture<?> abandon(Program program, CommitStage stage) {
         Recorded txn = Recorded.begin(client, false);
         return program.run(client, txn)
                 .thenCompose(done -> txn.dieAt(stage))

@@ -2,9 +2,9 @@ package io.lhstore.simulator;
 
 import static io.lhstore.simulator.world.World.MILLI;
 
-import io.lhstore.bench.history.History;
+import io.lhstore.checker.History;
+import io.lhstore.client.engine.CommitStage;
 import io.lhstore.client.engine.Options;
-import io.lhstore.client.testing.Crashes.Stage;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Violation;
 import io.lhstore.simulator.world.World;
@@ -83,7 +83,7 @@ final class Workload {
 
     private CompletableFuture<?> job(Worker worker) {
         if (dice.chance(abandonShare)) {
-            return worker.abandon(programs.writer(), dice.pick(List.of(Stage.values())));
+            return worker.abandon(programs.writer(), dice.pick(List.of(CommitStage.values())));
         }
         if (!dice.chance(readShare)) {
             return worker.transact(programs.writer(), dice.chance(0.7)).thenAccept(timestamps::add);

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.UnavailableException;
-import io.lhstore.client.testing.Crashes.Stage;
+import io.lhstore.client.engine.CommitStage;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.wire.Frame;
@@ -140,7 +140,7 @@ class DiskFaultsTest extends Script {
         start(3, 2);
         put("k/", "old");
         Recorded orphan = begin(someone).write("orphan/", "v");
-        await(on(someone, () -> orphan.dieAt(Stage.ALL_LOCKS)));
+        await(on(someone, () -> orphan.dieAt(CommitStage.ALL_LOCKS)));
         cluster.hosts().forEach(host -> host.disk().log().setFull(true));
         cluster.hosts().forEach(Host::crash);
         cluster.hosts().forEach(Host::start);

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lhstore.client.testing.Crashes.Stage;
+import io.lhstore.client.engine.CommitStage;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
@@ -112,7 +112,7 @@ class ReturnFaultsTest extends Script {
         String secondary = keyIn(far, BUCKETS, "secondary");
         Client owner = client();
         Recorded txn = begin(owner).write(keyIn(0, BUCKETS, "p"), "done").write(secondary, "done");
-        await(on(owner, () -> txn.dieAt(Stage.PRIMARY_COMMITTED)));
+        await(on(owner, () -> txn.dieAt(CommitStage.PRIMARY_COMMITTED)));
         Runnable resume = paused.pause();
         seconds(1);
         long asked = world.now();

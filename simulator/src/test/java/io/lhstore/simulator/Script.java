@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
-import io.lhstore.bench.history.History;
+import io.lhstore.checker.History;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Options;
 import io.lhstore.core.settings.Setting;

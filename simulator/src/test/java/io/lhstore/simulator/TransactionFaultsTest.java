@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.SnapshotTooOldException;
-import io.lhstore.client.testing.Crashes.Stage;
+import io.lhstore.client.engine.CommitStage;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.wire.RaftMessage;
@@ -88,7 +88,7 @@ class TransactionFaultsTest extends Script {
         Client owner = client();
         Recorded txn = begin(owner).write(PRIMARY, "first").write(SECONDARY, "first");
         Request.Builder duplicate = prewrite(PRIMARY, await(txn.start()), PRIMARY, "first");
-        await(on(owner, () -> txn.dieAt(Stage.PRIMARY_COMMITTED)));
+        await(on(owner, () -> txn.dieAt(CommitStage.PRIMARY_COMMITTED)));
 
         send(duplicate);
         assertThat(locks()).as("only the secondary is locked").isEqualTo(1);
@@ -144,7 +144,7 @@ class TransactionFaultsTest extends Script {
         Client holder = client();
         Recorded txn = begin(holder);
         rows.forEach(row -> txn.write(row, "-1"));
-        await(on(holder, () -> txn.dieAt(Stage.ALL_LOCKS)));
+        await(on(holder, () -> txn.dieAt(CommitStage.ALL_LOCKS)));
 
         List<CompletableFuture<Long>> updates = IntStream.range(0, 300)
                 .mapToObj(i -> transact(client(), increment(rows.get(i % 5))))
@@ -184,7 +184,7 @@ class TransactionFaultsTest extends Script {
         Recorded txn = begin(owner).write(primary, "first").write(secondary, "first");
         Hold<Request> sweep = hold(Request.class, Request::hasCheck);
         assertThat(leader(0)).as("the sweep must cross the network").isNotEqualTo(leader(1));
-        long commit = await(on(owner, () -> txn.dieAt(Stage.PRIMARY_COMMITTED)));
+        long commit = await(on(owner, () -> txn.dieAt(CommitStage.PRIMARY_COMMITTED)));
         put(primary, "second");
         seconds(15);
         growTo(3);

@@ -3,7 +3,7 @@ package io.lhstore.bench.chaos;
 import io.lhstore.bench.ClusterOptions;
 import io.lhstore.bench.Folders;
 import io.lhstore.bench.chaos.Nemesis.Fault;
-import io.lhstore.bench.history.History;
+import io.lhstore.checker.History;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Admin;
 import io.lhstore.server.LocalCluster;

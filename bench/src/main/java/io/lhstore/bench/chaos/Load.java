@@ -1,7 +1,7 @@
 package io.lhstore.bench.chaos;
 
-import io.lhstore.bench.history.History;
-import io.lhstore.bench.history.Violation;
+import io.lhstore.checker.History;
+import io.lhstore.checker.Violation;
 import io.lhstore.client.Store;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.lhstore.bench.chaos;
 
-import io.lhstore.bench.history.Attempt;
+import io.lhstore.checker.Attempt;
 import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;

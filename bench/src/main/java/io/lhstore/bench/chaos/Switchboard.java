@@ -1,12 +1,12 @@
 package io.lhstore.bench.chaos;
 
-import io.lhstore.bench.history.History;
-import io.lhstore.client.net.Address;
-import io.lhstore.client.net.FrameDecoder;
-import io.lhstore.client.net.FrameEncoder;
-import io.lhstore.client.net.Transport;
+import io.lhstore.checker.History;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.transport.Address;
+import io.lhstore.transport.FrameDecoder;
+import io.lhstore.transport.FrameEncoder;
+import io.lhstore.transport.Transport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

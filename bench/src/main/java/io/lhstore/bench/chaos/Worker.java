@@ -1,7 +1,7 @@
 package io.lhstore.bench.chaos;
 
-import io.lhstore.bench.history.Attempt;
-import io.lhstore.bench.history.History;
+import io.lhstore.checker.Attempt;
+import io.lhstore.checker.History;
 import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.Outcome;

@@ -7,9 +7,9 @@ import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.Transaction;
+import io.lhstore.client.engine.CommitStage;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
-import io.lhstore.client.testing.Crashes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -114,7 +114,7 @@ public final class BlockingTransaction implements Transaction {
             Optional<ByteString> written = own.get(key.encoded());
             Optional<byte[]> value = own.containsKey(key.encoded())
                     ? Objects.requireNonNull(written).map(ByteString::toByteArray)
-                    : stored.get(read++).map(Packing::unpack);
+                    : stored.get(read++).map(ValueCodec::unpack);
             value.ifPresent(bytes -> found.put(key, bytes));
         }
         return found;
@@ -167,8 +167,8 @@ public final class BlockingTransaction implements Transaction {
         return committed;
     }
 
-    /** See {@link Crashes#dieAt}. */
-    public String dieAt(Crashes.Stage stage) {
+    /** See {@code Crashes.dieAt}. */
+    public String dieAt(CommitStage stage) {
         if (writes.view().isEmpty()) {
             throw new IllegalArgumentException("a transaction with no writes has no commit to die in");
         }
@@ -176,7 +176,7 @@ public final class BlockingTransaction implements Transaction {
                 txn.dieAt(writes, stage).thenApply(timestamp -> txn.handle().orElseThrow())));
     }
 
-    /** See {@link Crashes#stallAtLocks}. */
+    /** See {@code Crashes.stallAtLocks}. */
     public long stallAtLocks(BooleanSupplier stall) {
         CompletableFuture<Void> locked = new CompletableFuture<>();
         CompletableFuture<Boolean> verdict = new CompletableFuture<>();
@@ -199,7 +199,7 @@ public final class BlockingTransaction implements Transaction {
     private <T> CompletableFuture<T> end(Supplier<CompletableFuture<T>> commit) {
         checkOpen();
         ended = true;
-        writes.encode(Packing::pack);
+        writes.encode(ValueCodec::pack);
         return driver.submit(engine -> commit.get());
     }
 

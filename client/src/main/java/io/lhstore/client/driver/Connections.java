@@ -1,12 +1,12 @@
 package io.lhstore.client.driver;
 
 import io.lhstore.client.engine.Engine;
-import io.lhstore.client.net.Address;
-import io.lhstore.client.net.FrameDecoder;
-import io.lhstore.client.net.Spacing;
-import io.lhstore.client.net.Tls;
-import io.lhstore.client.net.Transport;
 import io.lhstore.protocol.wire.Frame;
+import io.lhstore.transport.Address;
+import io.lhstore.transport.FrameDecoder;
+import io.lhstore.transport.Spacing;
+import io.lhstore.transport.Tls;
+import io.lhstore.transport.Transport;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;

@@ -2,8 +2,8 @@ package io.lhstore.client.driver;
 
 import io.lhstore.client.Statistics;
 import io.lhstore.client.engine.Options;
-import io.lhstore.client.net.Address;
-import io.lhstore.client.net.Tls;
+import io.lhstore.transport.Address;
+import io.lhstore.transport.Tls;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;

@@ -67,7 +67,7 @@ final class Listing extends Spliterators.AbstractSpliterator<Entry> {
                 stored = null;
             }
             if (next != null && order < 0) {
-                action.accept(new Entry(Key.decode(next.getKey()), Packing.unpack(next.getValue())));
+                action.accept(new Entry(Key.decode(next.getKey()), ValueCodec.unpack(next.getValue())));
                 return true;
             }
             Map.Entry<ByteString, Optional<ByteString>> written = own.remove();

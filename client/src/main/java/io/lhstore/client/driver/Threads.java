@@ -1,6 +1,6 @@
 package io.lhstore.client.driver;
 
-import io.lhstore.client.net.Transport;
+import io.lhstore.transport.Transport;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;

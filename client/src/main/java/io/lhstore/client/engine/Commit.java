@@ -5,7 +5,6 @@ import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.Key;
 import io.lhstore.client.StoreException;
-import io.lhstore.client.testing.Crashes.Stage;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -41,7 +40,7 @@ final class Commit {
     private static final int CLEAN_UP_KEYS_PER_MILLI = 5;
 
     /** What a test wants to happen: a death at some stage, or a stall with all keys locked, until told whether to go on. */
-    record Mishap(@Nullable Stage death, @Nullable Supplier<CompletableFuture<Boolean>> stall) {
+    record Mishap(@Nullable CommitStage death, @Nullable Supplier<CompletableFuture<Boolean>> stall) {
         static final Mishap NONE = new Mishap(null, null);
     }
 
@@ -110,15 +109,15 @@ final class Commit {
     /** Gives the commit timestamp, or 0 after a death that came before the decision. */
     @SuppressWarnings("FutureReturnValueIgnored")
     CompletableFuture<Long> run() {
-        Stage death = mishap.death();
-        int keys = death == Stage.SOME_LOCKS ? Math.max(1, writes.size() / 2) : writes.size();
+        CommitStage death = mishap.death();
+        int keys = death == CommitStage.SOME_LOCKS ? Math.max(1, writes.size() / 2) : writes.size();
         Batch prewrites = new Batch(engine.calls, keys, deadline, this::prewrite, this::judgePrewrite);
         engine.renewals.start(this);
         prewrites.run().whenComplete((locked, failure) -> {
             turns.hurryIfHeld();
             if (failure != null) {
                 abort(prewrites.sent(), failure);
-            } else if (death == Stage.SOME_LOCKS || death == Stage.ALL_LOCKS) {
+            } else if (death == CommitStage.SOME_LOCKS || death == CommitStage.ALL_LOCKS) {
                 succeed(0);
             } else if (mishap.stall() != null) {
                 mishap.stall().get().thenAccept(this::resume);

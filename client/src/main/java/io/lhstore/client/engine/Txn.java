@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.StoreException;
-import io.lhstore.client.testing.Crashes.Stage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
@@ -134,7 +133,7 @@ public final class Txn {
     }
 
     /** Commits as far as the stage, and then sends nothing more. Gives the commit timestamp, or 0 if there is none. */
-    public CompletableFuture<Long> dieAt(Writes writes, Stage stage) {
+    public CompletableFuture<Long> dieAt(Writes writes, CommitStage stage) {
         return commit(writes, new Commit.Mishap(stage, null));
     }
 

@@ -2,6 +2,7 @@ package io.lhstore.client.testing;
 
 import io.lhstore.client.Transaction;
 import io.lhstore.client.driver.BlockingTransaction;
+import io.lhstore.client.engine.CommitStage;
 import java.util.function.BooleanSupplier;
 
 /** Makes a transaction die or stall in the middle of its commit, as a killed or slow process would. */
@@ -26,7 +27,7 @@ public final class Crashes {
      * @return a handle for {@link io.lhstore.client.Store#outcome}
      */
     public static String dieAt(Transaction transaction, Stage stage) {
-        return ((BlockingTransaction) transaction).dieAt(stage);
+        return ((BlockingTransaction) transaction).dieAt(CommitStage.valueOf(stage.name()));
     }
 
     /**

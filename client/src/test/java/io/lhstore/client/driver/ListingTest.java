@@ -41,7 +41,7 @@ class ListingTest {
                     .filter(entry -> entry.getKey().startsWith(prefix))
                     .map(entry -> Response.Entry.newBuilder()
                             .setKey(entry.getKey())
-                            .setValue(Packing.pack(entry.getValue()))
+                            .setValue(ValueCodec.pack(entry.getValue()))
                             .build())
                     .toList();
             int size = random.nextInt(rest.size() + 1);

@@ -10,7 +10,6 @@ import io.lhstore.client.ConflictException;
 import io.lhstore.client.Outcome;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.Script.Sent;
-import io.lhstore.client.testing.Crashes.Stage;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
 import java.util.List;
@@ -123,7 +122,7 @@ class CommitTest {
 
     @Test
     void aDeadTransactionSendsNothingMore() {
-        CompletableFuture<Long> death = txn.dieAt(writes("a", "bb"), Stage.PRIMARY_COMMITTED);
+        CompletableFuture<Long> death = txn.dieAt(writes("a", "bb"), CommitStage.PRIMARY_COMMITTED);
         script.issueTimestamps();
         script.accept("1 prewrite a", "1 prewrite bb");
         long timestamp = script.issueTimestamps();

@@ -12,7 +12,7 @@ import io.lhstore.core.runtime.SharedRows;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.wire.BucketImage;
+import io.lhstore.protocol.wire.BucketState;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Commands;
 import io.lhstore.protocol.wire.LogPoint;
@@ -38,7 +38,7 @@ public final class Bucket implements Machine {
     private long newest;
     private long lockBytes;
 
-    public Bucket(int number, BucketImage image, SharedRows rows, BiFunction<Bucket, Tenure, Service> services) {
+    public Bucket(int number, BucketState image, SharedRows rows, BiFunction<Bucket, Tenure, Service> services) {
         this.number = number;
         this.rows = rows;
         this.services = services;
@@ -168,8 +168,8 @@ public final class Bucket implements Machine {
         replica.fork(childNumber, child);
     }
 
-    private BucketImage.Builder image() {
-        return BucketImage.newBuilder().setLevel(level).setFence(fence).setNewest(newest);
+    private BucketState.Builder image() {
+        return BucketState.newBuilder().setLevel(level).setFence(fence).setNewest(newest);
     }
 
     public static int bytesOf(Command lock) {

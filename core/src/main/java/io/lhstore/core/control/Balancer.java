@@ -35,23 +35,23 @@ final class Balancer {
         this.tolerance = tolerance;
     }
 
-    void order(List<Host> live) {
+    void order(List<NodeLoad> live) {
         double mean = live.stream().mapToDouble(placer::load).average().orElse(0);
         low = mean * (1 - tolerance);
         high = mean * (1 + tolerance);
-        List<Host> emptiestFirst = new ArrayList<>(live);
+        List<NodeLoad> emptiestFirst = new ArrayList<>(live);
         emptiestFirst.sort(Comparator.comparingDouble(placer::load));
-        Deque<Host> hungry = new ArrayDeque<>(emptiestFirst.stream()
+        Deque<NodeLoad> hungry = new ArrayDeque<>(emptiestFirst.stream()
                 .filter(host -> placer.load(host) < mean && placer.canReceive(host))
                 .toList());
         // While the crowded have more to shed, a node below the mean would only be given back what it gave.
         boolean crowded = live.stream().anyMatch(host -> placer.load(host) > CROWDED * mean);
-        for (Host giver : emptiestFirst.reversed()) {
+        for (NodeLoad giver : emptiestFirst.reversed()) {
             if (crowded && placer.load(giver) < mean) {
                 continue;
             }
             if (!giveToNeighbour(giver, mean) && placer.load(giver) > high) {
-                Host far = placer.load(giver) > CROWDED * mean ? hungry.poll() : null;
+                NodeLoad far = placer.load(giver) > CROWDED * mean ? hungry.poll() : null;
                 if (far == null || !giveAway(giver, far)) {
                     giveToNeighbour(giver, placer.load(giver));
                 }
@@ -59,10 +59,10 @@ final class Balancer {
         }
     }
 
-    private boolean giveToNeighbour(Host giver, double below) {
+    private boolean giveToNeighbour(NodeLoad giver, double below) {
         double load = placer.load(giver);
         double limit = load > high ? below : Math.min(load, low);
-        List<Host> takers = ring.near(giver).stream()
+        List<NodeLoad> takers = ring.near(giver).stream()
                 .filter(host -> placer.load(host) < limit && placer.canReceive(host))
                 .sorted(Comparator.comparingDouble(placer::load))
                 .toList();
@@ -70,13 +70,13 @@ final class Balancer {
             return false;
         }
         Placement best = null;
-        List<Host> bestTarget = List.of();
+        List<NodeLoad> bestTarget = List.of();
         double bestGain = 0;
         for (Placement placement : movable(giver)) {
             double weight = placer.weight(placement);
-            List<Host> others = Host.without(plan.hosts(placement), giver);
+            List<NodeLoad> others = NodeLoad.without(plan.hosts(placement), giver);
             int flaws = placer.flaws(giver, others, Ring.STRETCH);
-            for (Host taker : takers) {
+            for (NodeLoad taker : takers) {
                 double gain = weight * (load - placer.load(taker) - MARGIN * weight);
                 if (gain <= bestGain) {
                     break;
@@ -97,13 +97,13 @@ final class Balancer {
     }
 
     /** Moves all replicas of a bucket to another part of the ring, where passing load along would take many moves. */
-    private boolean giveAway(Host giver, Host taker) {
+    private boolean giveAway(NodeLoad giver, NodeLoad taker) {
         if (ring.distance(giver, taker) <= Ring.REACH || !placer.canReceive(taker)) {
             return false;
         }
-        List<Host> target = placer.complete(List.of(taker), placer::canReceive);
+        List<NodeLoad> target = placer.complete(List.of(taker), placer::canReceive);
         for (Placement placement : movable(giver)) {
-            List<Host> holders = plan.hosts(placement);
+            List<NodeLoad> holders = plan.hosts(placement);
             if (target.size() == holders.size()
                     && load(holders) - load(target) > MARGIN * placer.weight(placement) * holders.size()
                     && placer.flaws(target, Ring.REACH) <= placer.flaws(holders, Ring.STRETCH)) {
@@ -114,15 +114,15 @@ final class Balancer {
         return false;
     }
 
-    private double load(List<Host> hosts) {
+    private double load(List<NodeLoad> hosts) {
         return hosts.stream().mapToDouble(placer::load).sum();
     }
 
-    private List<Placement> movable(Host giver) {
+    private List<Placement> movable(NodeLoad giver) {
         List<Placement> sample = placer.sample(giver, SAMPLE);
         sample.removeIf(placement -> {
-            List<Host> holders = plan.hosts(placement);
-            return !splitter.leavesAlone(placement) || !Host.allStaying(holders) || !placer.canSend(holders);
+            List<NodeLoad> holders = plan.hosts(placement);
+            return !splitter.leavesAlone(placement) || !NodeLoad.allStaying(holders) || !placer.canSend(holders);
         });
         return sample;
     }

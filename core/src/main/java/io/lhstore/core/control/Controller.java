@@ -31,11 +31,11 @@ public final class Controller {
     private final Splitter splitter;
     private final Repair repair;
     private final SystemGroups systemGroups;
-    private final Separator separator;
+    private final DomainRepair domainRepair;
     private final Balancer balancer;
     private final LeaderBalancer leaderBalancer;
     private final Retirement retirement;
-    private final Surge surge = new Surge();
+    private final BulkLoadDetector bulkLoad = new BulkLoadDetector();
 
     private long lastCallMillis;
     private long now;
@@ -56,7 +56,7 @@ public final class Controller {
         Placer hurried = new Placer(plan, ring, settings.getInt(Setting.REPAIRS_PER_NODE), random);
         repair = new Repair(plan, roster, hurried, settings);
         systemGroups = new SystemGroups(plan, roster, settings);
-        separator = new Separator(plan, ring, placer, splitter);
+        domainRepair = new DomainRepair(plan, ring, placer, splitter);
         double tolerance = settings.get(Setting.BALANCE_PERCENT) / 100.0;
         balancer = new Balancer(plan, ring, placer, splitter, tolerance);
         leaderBalancer = new LeaderBalancer(plan, ring, placer, splitter, tolerance);
@@ -106,7 +106,7 @@ public final class Controller {
         plan.begin(now);
         roster.review(now);
         if (ring.review(roster.all()) || roster.hasChanges()) {
-            separator.survey();
+            domainRepair.survey();
         }
         facts.record();
         retirement.removeEmptied();
@@ -124,9 +124,10 @@ public final class Controller {
         repair.order();
         // A new leader that balanced on the first few sizes would see the other nodes as empty.
         if (plan.allMeasured() || now >= settings.get(Setting.REPAIR_MILLIS)) {
-            List<Host> live = ring.hosts().stream().filter(host -> host.live).toList();
-            separator.order();
-            if (!surge.isUnderWay(plan.totalBytes(), now)) {
+            List<NodeLoad> live =
+                    ring.hosts().stream().filter(host -> host.live).toList();
+            domainRepair.order();
+            if (!bulkLoad.isUnderWay(plan.totalBytes(), now)) {
                 balancer.order(live);
             }
             leaderBalancer.order(live);

@@ -29,7 +29,8 @@ public final class Genesis {
     public static Table table(AdminRequest.Init init) {
         check(init);
         Roster roster = new Roster(init.getMembersList(), Settings.DEFAULTS);
-        List<Host> storage = roster.all().stream().filter(Host::keepsBuckets).toList();
+        List<NodeLoad> storage =
+                roster.all().stream().filter(NodeLoad::keepsBuckets).toList();
         Parameters.Builder parameters = init.getParameters().toBuilder();
         require(
                 storage.size() >= parameters.getReplicas(),
@@ -44,7 +45,7 @@ public final class Genesis {
                 .setParameters(parameters)
                 .addAllMembers(init.getMembersList());
 
-        List<Host> system = SystemGroups.choose(roster.all(), List.of(roster.get(1)), List.of());
+        List<NodeLoad> system = SystemGroups.choose(roster.all(), List.of(roster.get(1)), List.of());
         table.addPlacements(placement(Groups.CONTROL, system).setVersion(1));
         Collections.rotate(system, -1);
         table.addPlacements(placement(Groups.ORACLE, system).setVersion(1));
@@ -57,7 +58,7 @@ public final class Genesis {
         Placer placer = new Placer(plan, ring, Integer.MAX_VALUE, new Random(parameters.getCluster()));
         for (int bucket = 0; bucket < table.getBuckets(); bucket++) {
             // From the back: a bucket too many should not fall to the nodes that lead the control group and the oracle.
-            Host leader = storage.reversed().get(bucket % storage.size());
+            NodeLoad leader = storage.reversed().get(bucket % storage.size());
             Placement.Builder placement = placement(bucket, placer.complete(List.of(leader), host -> true))
                     .setLevel(Lh.bucketLevel(bucket, table.getBuckets()));
             plan.put(placement);
@@ -66,8 +67,8 @@ public final class Genesis {
         return table.build();
     }
 
-    private static Placement.Builder placement(int group, List<Host> hosts) {
-        return Placement.newBuilder().setGroup(group).addAllReplicas(Host.ids(hosts));
+    private static Placement.Builder placement(int group, List<NodeLoad> hosts) {
+        return Placement.newBuilder().setGroup(group).addAllReplicas(NodeLoad.ids(hosts));
     }
 
     private static void check(AdminRequest.Init init) {

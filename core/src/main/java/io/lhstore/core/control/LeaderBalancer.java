@@ -29,14 +29,14 @@ final class LeaderBalancer {
         this.tolerance = tolerance;
     }
 
-    void order(List<Host> live) {
+    void order(List<NodeLoad> live) {
         meanCount = live.stream().mapToInt(host -> host.leaders).average().orElse(0);
         meanShare =
                 live.stream().mapToDouble(host -> host.leaderShare).average().orElse(0);
         if (meanCount == 0) {
             return;
         }
-        for (Host giver : live) {
+        for (NodeLoad giver : live) {
             if (over(giver) || ring.near(giver).stream().anyMatch(this::under)) {
                 int given = 0;
                 while (given < HANDOVERS_PER_PASS && handOver(giver)) {
@@ -46,29 +46,29 @@ final class LeaderBalancer {
         }
     }
 
-    private boolean over(Host host) {
+    private boolean over(NodeLoad host) {
         return Math.max(host.leaders / meanCount, host.leaderShare / meanShare) > 1 + tolerance;
     }
 
-    private boolean under(Host host) {
+    private boolean under(NodeLoad host) {
         return host.live && Math.min(host.leaders / meanCount, host.leaderShare / meanShare) < 1 - tolerance;
     }
 
-    private boolean handOver(Host giver) {
+    private boolean handOver(NodeLoad giver) {
         Placement.Builder best = null;
         double bestGain = LEAST_GAIN;
         for (Placement placement : placer.sample(giver, SAMPLE)) {
             if (placement.getReplicas(0) != giver.id || !splitter.leavesAlone(placement)) {
                 continue;
             }
-            List<Host> holders = plan.hosts(placement);
-            for (Host taker : holders) {
+            List<NodeLoad> holders = plan.hosts(placement);
+            for (NodeLoad taker : holders) {
                 double gain = gain(giver, taker, placement);
-                if (gain > bestGain && (over(giver) || under(taker)) && Host.allStaying(holders)) {
+                if (gain > bestGain && (over(giver) || under(taker)) && NodeLoad.allStaying(holders)) {
                     // As a target: routing to the taker before it leads would cost a forward there and one back.
                     best = placement.toBuilder()
                             .addTarget(taker.id)
-                            .addAllTarget(Host.ids(Host.without(holders, taker)));
+                            .addAllTarget(NodeLoad.ids(NodeLoad.without(holders, taker)));
                     bestGain = gain;
                 }
             }
@@ -80,7 +80,7 @@ final class LeaderBalancer {
     }
 
     /** Half of the fall in the sum of the squares of both measures. */
-    private double gain(Host giver, Host taker, Placement placement) {
+    private double gain(NodeLoad giver, NodeLoad taker, Placement placement) {
         double share = Plan.share(placement);
         return (giver.leaders - taker.leaders - 1) / (meanCount * meanCount)
                 + share * (giver.leaderShare - taker.leaderShare - share) / (meanShare * meanShare);

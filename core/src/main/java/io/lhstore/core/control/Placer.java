@@ -31,7 +31,7 @@ final class Placer {
         this.movesPerNode = movesPerNode;
     }
 
-    double load(Host host) {
+    double load(NodeLoad host) {
         return weigh(host.bytes, host.share);
     }
 
@@ -43,18 +43,18 @@ final class Placer {
         return bytes + share * plan.image() * plan.parameters().getBucketBytes() * EMPTY_WEIGHT;
     }
 
-    boolean canReceive(Host host) {
+    boolean canReceive(NodeLoad host) {
         return host.takesBuckets() && host.movesIn < movesPerNode && !host.shunned;
     }
 
-    boolean canSend(List<Host> holders) {
+    boolean canSend(List<NodeLoad> holders) {
         return Plan.sender(holders).movesOut < movesPerNode;
     }
 
     /** How badly a host goes with the other replicas of a bucket. */
-    int flaws(Host host, List<Host> others, int reach) {
+    int flaws(NodeLoad host, List<NodeLoad> others, int reach) {
         int flaws = 0;
-        for (Host other : others) {
+        for (NodeLoad other : others) {
             flaws += host.sharesMachine(other) ? SAME_MACHINE : 0;
             flaws += host.sharesZone(other) ? SAME_ZONE : 0;
             flaws += ring.distance(host, other) > reach ? TOO_FAR : 0;
@@ -62,7 +62,7 @@ final class Placer {
         return flaws;
     }
 
-    int flaws(List<Host> hosts, int reach) {
+    int flaws(List<NodeLoad> hosts, int reach) {
         int flaws = 0;
         for (int count = 1; count < hosts.size(); count++) {
             flaws += flaws(hosts.get(count), hosts.subList(0, count), reach);
@@ -72,20 +72,20 @@ final class Placer {
 
     /** The host with the fewest flaws, then one that can receive at once, then the emptiest. */
     @Nullable
-    Host companion(List<Host> kept, Predicate<Host> allowed) {
-        List<Host> near = new ArrayList<>();
+    NodeLoad companion(List<NodeLoad> kept, Predicate<NodeLoad> allowed) {
+        List<NodeLoad> near = new ArrayList<>();
         kept.stream().filter(host -> host.seat >= 0).forEach(host -> near.addAll(ring.near(host)));
-        Host best = best(near, kept, allowed);
+        NodeLoad best = best(near, kept, allowed);
         return best != null ? best : best(ring.hosts(), kept, allowed);
     }
 
-    private @Nullable Host best(List<Host> candidates, List<Host> kept, Predicate<Host> allowed) {
-        Host best = null;
+    private @Nullable NodeLoad best(List<NodeLoad> candidates, List<NodeLoad> kept, Predicate<NodeLoad> allowed) {
+        NodeLoad best = null;
         int bestRank = Integer.MAX_VALUE;
         // A random start breaks ties, so that a node's buckets are scattered over all its neighbours.
         int start = random.nextInt(Math.max(1, candidates.size()));
         for (int i = 0; i < candidates.size(); i++) {
-            Host host = candidates.get((start + i) % candidates.size());
+            NodeLoad host = candidates.get((start + i) % candidates.size());
             if (!host.takesBuckets() || kept.contains(host) || !allowed.test(host)) {
                 continue;
             }
@@ -99,10 +99,10 @@ final class Placer {
     }
 
     /** The kept hosts and then their best companions: a full set of replicas, if there are enough hosts. */
-    List<Host> complete(List<Host> kept, Predicate<Host> allowed) {
-        List<Host> hosts = new ArrayList<>(kept);
+    List<NodeLoad> complete(List<NodeLoad> kept, Predicate<NodeLoad> allowed) {
+        List<NodeLoad> hosts = new ArrayList<>(kept);
         while (hosts.size() < plan.parameters().getReplicas()) {
-            Host companion = companion(hosts, allowed);
+            NodeLoad companion = companion(hosts, allowed);
             if (companion == null) {
                 break;
             }
@@ -112,20 +112,20 @@ final class Placer {
     }
 
     /** Orders a move. The leader stays if it can, as every handover costs a stall and a forward for each client. */
-    void move(Placement placement, List<Host> hosts) {
-        Host leader = plan.hosts(placement).getFirst();
+    void move(Placement placement, List<NodeLoad> hosts) {
+        NodeLoad leader = plan.hosts(placement).getFirst();
         if (!leader.live || !hosts.contains(leader)) {
             leader = Collections.min(
                     hosts,
-                    Comparator.comparing((Host host) -> !host.live).thenComparingDouble(host -> host.leaderShare));
+                    Comparator.comparing((NodeLoad host) -> !host.live).thenComparingDouble(host -> host.leaderShare));
         }
-        List<Host> target = Host.without(hosts, leader);
+        List<NodeLoad> target = NodeLoad.without(hosts, leader);
         target.addFirst(leader);
         plan.move(placement, target);
     }
 
     /** Up to that many of a host's buckets, from a random start. */
-    List<Placement> sample(Host host, int count) {
+    List<Placement> sample(NodeLoad host, int count) {
         int size = host.buckets.size();
         int start = random.nextInt(Math.max(1, size));
         List<Placement> sample = new ArrayList<>();

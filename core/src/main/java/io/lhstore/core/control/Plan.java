@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Plan {
     /** A move under way, and the node that is expected to send its snapshots. */
-    record Move(long orderedAt, Host sender, List<Host> newcomers) {}
+    record Move(long orderedAt, NodeLoad sender, List<NodeLoad> newcomers) {}
 
     private final Layout layout;
     private final Roster roster;
@@ -105,7 +105,7 @@ final class Plan {
     }
 
     /** Where the group is going, or else where it is. The preferred leader is first. */
-    List<Host> hosts(Placement placement) {
+    List<NodeLoad> hosts(Placement placement) {
         return roster.get(placement.getTargetCount() > 0 ? placement.getTargetList() : placement.getReplicasList());
     }
 
@@ -124,8 +124,8 @@ final class Plan {
         return moves;
     }
 
-    void move(Placement placement, List<Host> target) {
-        put(placement.toBuilder().clearTarget().addAllTarget(Host.ids(target)));
+    void move(Placement placement, List<NodeLoad> target) {
+        put(placement.toBuilder().clearTarget().addAllTarget(NodeLoad.ids(target)));
     }
 
     void put(Placement.Builder edit) {
@@ -178,8 +178,8 @@ final class Plan {
 
     private void account(@Nullable Placement old, Placement placement) {
         int bucket = placement.getGroup();
-        List<Host> before = old == null ? List.of() : hosts(old);
-        List<Host> after = hosts(placement);
+        List<NodeLoad> before = old == null ? List.of() : hosts(old);
+        List<NodeLoad> after = hosts(placement);
         if (old == null) {
             bucketCount++;
         } else {
@@ -187,12 +187,12 @@ final class Plan {
         }
         weigh(placement, after, 1);
         extent = Math.max(extent, 1 + (placement.getSplit() ? Lh.child(bucket, placement.getLevel()) : bucket));
-        for (Host host : before) {
+        for (NodeLoad host : before) {
             if (!after.contains(host)) {
                 host.buckets.rem(bucket);
             }
         }
-        for (Host host : after) {
+        for (NodeLoad host : after) {
             if (!before.contains(host)) {
                 host.buckets.add(bucket);
             }
@@ -202,8 +202,8 @@ final class Plan {
             occupy(ended, -1);
         }
         if (placement.getTargetCount() > 0) {
-            List<Host> holders = roster.get(placement.getReplicasList());
-            List<Host> newcomers =
+            List<NodeLoad> holders = roster.get(placement.getReplicasList());
+            List<NodeLoad> newcomers =
                     after.stream().filter(host -> !holders.contains(host)).toList();
             Move move = new Move(now, sender(holders), newcomers);
             moves.put(bucket, move);
@@ -211,13 +211,13 @@ final class Plan {
         }
     }
 
-    static Host sender(List<Host> holders) {
+    static NodeLoad sender(List<NodeLoad> holders) {
         return holders.stream().filter(host -> host.live).findFirst().orElse(holders.getFirst());
     }
 
-    private void weigh(Placement placement, List<Host> hosts, int sign) {
+    private void weigh(Placement placement, List<NodeLoad> hosts, int sign) {
         double share = sign * share(placement);
-        for (Host host : hosts) {
+        for (NodeLoad host : hosts) {
             host.share += share;
             host.bytes += sign * bytes(placement.getGroup());
         }

@@ -45,7 +45,7 @@ final class Repair {
     void order() {
         doublings.keySet().retainAll(plan.moves().keySet());
         List.copyOf(plan.moves().keySet()).forEach(this::watch);
-        for (Host host : roster.all()) {
+        for (NodeLoad host : roster.all()) {
             if (!host.keepsBuckets()) {
                 placer.sample(host, EVACUATIONS_PER_PASS).forEach(this::replenish);
             }
@@ -60,22 +60,22 @@ final class Repair {
     }
 
     private void replenish(Placement placement) {
-        List<Host> holders = roster.get(placement.getReplicasList());
+        List<NodeLoad> holders = roster.get(placement.getReplicasList());
         // Only a bucket that is short of a replica may pass the two-forward fence, or a pending split.
         boolean urgent = !holders.stream().allMatch(host -> host.live);
         if (placement.getTargetCount() > 0
                 || !(urgent || plan.settled(placement))
-                || !Host.majorityLive(holders)
+                || !NodeLoad.majorityLive(holders)
                 || !placer.canSend(holders)) {
             return;
         }
         int replicas = plan.parameters().getReplicas();
-        List<Host> kept = holders.stream()
-                .filter(Host::keepsBuckets)
+        List<NodeLoad> kept = holders.stream()
+                .filter(NodeLoad::keepsBuckets)
                 .sorted(Comparator.comparing(host -> !host.live))
                 .limit(replicas)
                 .toList();
-        List<Host> target = placer.complete(kept, host -> true);
+        List<NodeLoad> target = placer.complete(kept, host -> true);
         if (target.size() == replicas
                 && target.subList(kept.size(), replicas).stream().allMatch(placer::canReceive)) {
             placer.move(placement, target);
@@ -86,41 +86,45 @@ final class Repair {
     private void watch(int bucket) {
         Plan.Move move = Objects.requireNonNull(plan.moves().get(bucket));
         Placement placement = plan.get(bucket);
-        List<Host> target = plan.hosts(placement);
+        List<NodeLoad> target = plan.hosts(placement);
         long patience = settings.get(Setting.MOVE_PATIENCE_MILLIS)
                 + plan.bytes(bucket) * SNAPSHOT_SLOWDOWN * 1000 / settings.get(Setting.SNAPSHOT_BYTES_PER_SECOND);
         boolean overdue = plan.now() - move.orderedAt() > patience << doublings.getOrDefault(bucket, 0);
-        Predicate<Host> sound =
+        Predicate<NodeLoad> sound =
                 host -> move.newcomers().contains(host) ? host.takesBuckets() && !overdue : host.keepsBuckets();
         // A drain waits for the move to end: a second change of home without the fence could cost a third forward.
-        Predicate<Host> mayFinish = sound.or(host -> host.live && host.retired());
+        Predicate<NodeLoad> mayFinish = sound.or(host -> host.live && host.retired());
         if (!overdue && target.getFirst().live && target.stream().allMatch(mayFinish)) {
             return;
         }
-        if (overdue && Host.majorityLive(roster.get(placement.getReplicasList()))) {
+        if (overdue && NodeLoad.majorityLive(roster.get(placement.getReplicasList()))) {
             doublings.merge(bucket, 1, (before, one) -> Math.min(MOST_DOUBLINGS, before + one));
             move.newcomers().forEach(host -> host.shun(plan.now() + 2 * patience));
         }
         int replicas = plan.parameters().getReplicas();
         // The old holders may still have the data, so going back to them is the cheapest way out.
-        List<Host> kept = Stream.concat(
+        List<NodeLoad> kept = Stream.concat(
                         target.stream().filter(sound),
-                        roster.get(placement.getReplicasList()).stream().filter(Host::keepsBuckets))
+                        roster.get(placement.getReplicasList()).stream().filter(NodeLoad::keepsBuckets))
                 .distinct()
                 .limit(replicas)
                 .toList();
-        List<Host> next = placer.complete(kept, host -> !target.contains(host));
+        List<NodeLoad> next = placer.complete(kept, host -> !target.contains(host));
         if (next.size() < replicas) {
             next = new ArrayList<>(target);
         }
         if (!next.containsAll(target)) {
-            LOG.info("The move of bucket {} to nodes {} is stuck; trying {}", bucket, Host.ids(target), Host.ids(next));
+            LOG.info(
+                    "The move of bucket {} to nodes {} is stuck; trying {}",
+                    bucket,
+                    NodeLoad.ids(target),
+                    NodeLoad.ids(next));
             placer.move(placement, next);
         } else if (overdue || !target.getFirst().live) {
             // What may be missing is the handover.
-            Host first = target.getFirst();
+            NodeLoad first = target.getFirst();
             target.stream().skip(1).filter(host -> host.live).findFirst().ifPresent(leader -> {
-                List<Host> reordered = Host.without(Host.without(target, leader), first);
+                List<NodeLoad> reordered = NodeLoad.without(NodeLoad.without(target, leader), first);
                 reordered.addFirst(leader);
                 reordered.addLast(first);
                 plan.move(placement, reordered);

@@ -33,7 +33,7 @@ final class Retirement {
     String grant(AdminRequest request) {
         // The two that are not set read as 0.
         int id = request.getDrain() | request.getUndrain() | request.getRemove();
-        Host host = roster.find(id);
+        NodeLoad host = roster.find(id);
         if (host == null) {
             return "there is no node " + Integer.toUnsignedString(id);
         }
@@ -64,7 +64,7 @@ final class Retirement {
      * disk. So the only proof that a group can do without a node is that it has committed a configuration without it.
      */
     void removeEmptied() {
-        for (Host host : roster.all()) {
+        for (NodeLoad host : roster.all()) {
             if (!host.member.getLeaving()
                     || host.removed()
                     || !host.buckets.isEmpty()
@@ -80,7 +80,7 @@ final class Retirement {
         }
     }
 
-    private @Nullable String shortage(Host leaving) {
+    private @Nullable String shortage(NodeLoad leaving) {
         List<Placement> held = new ArrayList<>(held(leaving));
         if (leaving.live && !leaving.retired()) {
             // Even if it is empty, the drains under way count on it.
@@ -88,10 +88,10 @@ final class Retirement {
                     .filter(host -> host.retired() && !host.removed())
                     .forEach(host -> held.addAll(held(host)));
         }
-        List<Host> rest = Host.without(roster.all(), leaving).stream()
+        List<NodeLoad> rest = NodeLoad.without(roster.all(), leaving).stream()
                 .filter(host -> host.live && SystemGroups.mayHost(host))
                 .toList();
-        long storage = rest.stream().filter(Host::keepsBuckets).count();
+        long storage = rest.stream().filter(NodeLoad::keepsBuckets).count();
         int replicas = plan.parameters().getReplicas();
         if (storage < replicas && held.stream().anyMatch(placement -> Groups.isBucket(placement.getGroup()))) {
             return "without node %d, only %d live storage nodes would be left for %d replicas; add a node first"
@@ -107,13 +107,13 @@ final class Retirement {
         return null;
     }
 
-    private @Nullable String needed(Host host) {
+    private @Nullable String needed(NodeLoad host) {
         List<Placement> held = held(host);
         if (host.live && !held.isEmpty()) {
             return "node %d is alive and holds %d replicas; drain it first, or stop it".formatted(host.id, held.size());
         }
         for (Placement placement : held) {
-            if (!Host.majorityLive(roster.get(placement.getReplicasList()))) {
+            if (!NodeLoad.majorityLive(roster.get(placement.getReplicasList()))) {
                 return "%s has no majority among its nodes %s; start one of them first"
                         .formatted(Groups.name(placement.getGroup()), placement.getReplicasList());
             }
@@ -128,7 +128,7 @@ final class Retirement {
         return groups;
     }
 
-    private List<Placement> held(Host host) {
+    private List<Placement> held(NodeLoad host) {
         Set<Integer> groups = changingGroups();
         groups.addAll(host.buckets);
         return groups.stream()

@@ -17,15 +17,15 @@ final class Ring {
 
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
-    private final List<Host> seats = new ArrayList<>();
+    private final List<NodeLoad> seats = new ArrayList<>();
 
     /** Returns whether the seats changed. */
-    boolean review(List<Host> hosts) {
+    boolean review(List<NodeLoad> hosts) {
         if (hosts.stream().allMatch(host -> host.keepsBuckets() == (host.seat >= 0))) {
             return false;
         }
         seats.clear();
-        for (Host host : hosts) {
+        for (NodeLoad host : hosts) {
             host.seat = -1;
             if (host.keepsBuckets()) {
                 seats.add(host);
@@ -38,21 +38,21 @@ final class Ring {
         return true;
     }
 
-    List<Host> hosts() {
+    List<NodeLoad> hosts() {
         return seats;
     }
 
-    int distance(Host one, Host other) {
+    int distance(NodeLoad one, NodeLoad other) {
         int apart = Math.abs(one.seat - other.seat);
         return Math.min(apart, seats.size() - apart);
     }
 
     /** The hosts within reach of a seated one, itself included. */
-    List<Host> near(Host host) {
+    List<NodeLoad> near(NodeLoad host) {
         if (seats.size() <= 2 * REACH + 1) {
             return seats;
         }
-        List<Host> near = new ArrayList<>(2 * REACH + 1);
+        List<NodeLoad> near = new ArrayList<>(2 * REACH + 1);
         for (int offset = -REACH; offset <= REACH; offset++) {
             near.add(seats.get(Math.floorMod(host.seat + offset, seats.size())));
         }

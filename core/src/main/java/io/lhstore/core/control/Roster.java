@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
 final class Roster {
     private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
 
-    private final List<Host> hosts = new ArrayList<>();
-    private final Map<String, Host> byAddress = new HashMap<>();
+    private final List<NodeLoad> hosts = new ArrayList<>();
+    private final Map<String, NodeLoad> byAddress = new HashMap<>();
     private final Map<Integer, Member> changed = new TreeMap<>();
     private final long downMillis;
     private final long repairMillis;
@@ -36,8 +36,8 @@ final class Roster {
         review(0);
     }
 
-    private Host add(Member member) {
-        Host host = new Host(member);
+    private NodeLoad add(Member member) {
+        NodeLoad host = new NodeLoad(member);
         hosts.add(host);
         if (!host.removed()) {
             byAddress.put(member.getAddress(), host);
@@ -46,21 +46,21 @@ final class Roster {
     }
 
     /** In the order of their ids, removed ones included. */
-    List<Host> all() {
+    List<NodeLoad> all() {
         return hosts;
     }
 
     @Nullable
-    Host find(int id) {
+    NodeLoad find(int id) {
         return id >= 1 && id <= hosts.size() ? hosts.get(id - 1) : null;
     }
 
-    Host get(int id) {
+    NodeLoad get(int id) {
         return hosts.get(id - 1);
     }
 
-    List<Host> get(List<Integer> ids) {
-        List<Host> found = new ArrayList<>(ids.size());
+    List<NodeLoad> get(List<Integer> ids) {
+        List<NodeLoad> found = new ArrayList<>(ids.size());
         for (int id : ids) {
             found.add(get(id));
         }
@@ -70,7 +70,7 @@ final class Roster {
     /** Returns whether the report comes from a member that knows its id. */
     boolean hear(Report report, long now) {
         Member sender = report.getMember();
-        Host host = byAddress.get(sender.getAddress());
+        NodeLoad host = byAddress.get(sender.getAddress());
         if (host == null && sender.getId() == 0 && !sender.getAddress().isEmpty()) {
             host = add(sender.toBuilder().setId(hosts.size() + 1).clearState().build());
             host.heardAt = now;
@@ -95,7 +95,7 @@ final class Roster {
 
     void review(long now) {
         oldestView = Long.MAX_VALUE;
-        for (Host host : hosts) {
+        for (NodeLoad host : hosts) {
             long silence = now - host.heardAt;
             host.live = silence < downMillis && !host.removed();
             host.shunned = now < host.shunnedUntil;
@@ -119,7 +119,7 @@ final class Roster {
         return oldestView;
     }
 
-    void setState(Host host, Member.State state) {
+    void setState(NodeLoad host, Member.State state) {
         if (host.member.getState() != state) {
             edit(host, host.member.toBuilder().setState(state).build());
             if (host.removed()) {
@@ -128,11 +128,11 @@ final class Roster {
         }
     }
 
-    void setLeaving(Host host) {
+    void setLeaving(NodeLoad host) {
         edit(host, host.member.toBuilder().setLeaving(true).build());
     }
 
-    private void edit(Host host, Member member) {
+    private void edit(NodeLoad host, Member member) {
         LOG.info(
                 "Node {} at {} is {}",
                 host.id,

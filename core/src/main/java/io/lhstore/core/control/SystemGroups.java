@@ -30,24 +30,24 @@ final class SystemGroups {
         this.roster = roster;
     }
 
-    static boolean mayHost(Host host) {
+    static boolean mayHost(NodeLoad host) {
         return !host.retired() && host.member.getRole() != Member.Role.RELAY;
     }
 
-    private static boolean dedicated(Host host) {
+    private static boolean dedicated(NodeLoad host) {
         return host.member.getRole() == Member.Role.CONTROL;
     }
 
     /** Silent nodes count towards the size: a failure never shrinks a group. */
-    static List<Host> choose(List<Host> all, List<Host> fixed, List<Host> current) {
-        List<Host> candidates =
+    static List<NodeLoad> choose(List<NodeLoad> all, List<NodeLoad> fixed, List<NodeLoad> current) {
+        List<NodeLoad> candidates =
                 new ArrayList<>(all.stream().filter(SystemGroups::mayHost).toList());
         long dedicated = candidates.stream().filter(SystemGroups::dedicated).count();
         long available = dedicated >= SMALL ? dedicated : candidates.size();
         long size = available >= LARGE ? LARGE : Math.min(SMALL, available);
-        List<Host> chosen = new ArrayList<>(fixed);
+        List<NodeLoad> chosen = new ArrayList<>(fixed);
         candidates.removeIf(host -> fixed.contains(host) || !(current.contains(host) || host.welcoming()));
-        Comparator<Host> preference = Comparator.comparing((Host host) -> host.member.getLost())
+        Comparator<NodeLoad> preference = Comparator.comparing((NodeLoad host) -> host.member.getLost())
                 .thenComparing(host -> !dedicated(host))
                 .thenComparingLong(host -> count(chosen, host::sharesMachine))
                 .thenComparingLong(host -> count(chosen, host::sharesZone))
@@ -55,14 +55,14 @@ final class SystemGroups {
                 .thenComparing(host -> !host.live)
                 .thenComparingInt(host -> current.indexOf(host));
         while (chosen.size() < size && !candidates.isEmpty()) {
-            Host best = Collections.min(candidates, preference);
+            NodeLoad best = Collections.min(candidates, preference);
             candidates.remove(best);
             chosen.add(best);
         }
         return chosen;
     }
 
-    private static long count(List<Host> hosts, Predicate<Host> test) {
+    private static long count(List<NodeLoad> hosts, Predicate<NodeLoad> test) {
         return hosts.stream().filter(test).count();
     }
 
@@ -73,8 +73,8 @@ final class SystemGroups {
 
     private void order(int group, int otherGroup) {
         Placement placement = plan.get(group);
-        List<Host> current = plan.hosts(placement);
-        List<Host> holders = roster.get(placement.getReplicasList());
+        List<NodeLoad> current = plan.hosts(placement);
+        List<NodeLoad> holders = roster.get(placement.getReplicasList());
         boolean moving = placement.getTargetCount() > 0;
         if (!moving) {
             movingSince.remove(group);
@@ -85,11 +85,11 @@ final class SystemGroups {
                     .forEach(host -> host.shun(plan.now() + 2 * patienceMillis));
         }
         // A newcomer gets no grace period, since it may hold nothing. The holders that it was to replace come back.
-        List<Host> incumbents = new ArrayList<>(current);
+        List<NodeLoad> incumbents = new ArrayList<>(current);
         if (incumbents.removeIf(host -> !holders.contains(host) && !host.welcoming())) {
             holders.stream().filter(host -> !current.contains(host)).forEach(incumbents::add);
         }
-        List<Host> chosen = choose(roster.all(), List.of(), incumbents);
+        List<NodeLoad> chosen = choose(roster.all(), List.of(), incumbents);
         if (chosen.size() < Math.min(SMALL, current.size())) {
             // There is nobody to go back to, and what holds the move up may be an old member that is leaving.
             chosen = choose(roster.all(), List.of(), current);
@@ -98,8 +98,8 @@ final class SystemGroups {
         if ((same && (!moving || current.getFirst().live)) || chosen.size() < Math.min(SMALL, current.size())) {
             return;
         }
-        Host otherLeader = plan.hosts(plan.get(otherGroup)).getFirst();
-        chosen.sort(Comparator.comparing((Host host) -> !host.live)
+        NodeLoad otherLeader = plan.hosts(plan.get(otherGroup)).getFirst();
+        chosen.sort(Comparator.comparing((NodeLoad host) -> !host.live)
                 .thenComparing(host -> !host.equals(current.getFirst()))
                 .thenComparing(host -> host.equals(otherLeader)));
         if (!chosen.equals(current)) {

@@ -11,7 +11,7 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.wire.AdminRequest;
-import io.lhstore.protocol.wire.BucketImage;
+import io.lhstore.protocol.wire.BucketState;
 import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.LogPoint;
 import io.lhstore.protocol.wire.LogRecord;
@@ -226,7 +226,7 @@ final class Membership {
             case Groups.CONTROL -> table.getVersion() == 1 ? table.toByteString() : null;
             case Groups.ORACLE -> ByteString.EMPTY;
             default ->
-                BucketImage.newBuilder()
+                BucketState.newBuilder()
                         .setLevel(Lh.bucketLevel(group, table.getParameters().getInitialBuckets()))
                         .build()
                         .toByteString();

@@ -19,7 +19,7 @@ import io.lhstore.core.txn.BucketService;
 import io.lhstore.core.txn.RecentWrites;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.AdminRequest;
-import io.lhstore.protocol.wire.BucketImage;
+import io.lhstore.protocol.wire.BucketState;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
@@ -44,7 +44,7 @@ public final class Node {
     private final Reporter reporter;
     private final Checkpoints checkpoints;
     private final Upkeep upkeep;
-    private final Holdings holdings;
+    private final LockMemory lockMemory;
 
     /**
      * Replays the log on the calling thread.
@@ -65,7 +65,7 @@ public final class Node {
         reporter = new Reporter(context, replicas, membership, directory, router, admission);
         checkpoints = new Checkpoints(context, environment, replicas, membership);
         upkeep = new Upkeep(context, replicas, admission, environment.log());
-        holdings = new Holdings(context, replicas);
+        lockMemory = new LockMemory(context, replicas);
         checkpoints.recover();
         if (settings.isOn(Setting.TRUST_DISK)) {
             trustDisk(false);
@@ -118,7 +118,7 @@ public final class Node {
             context.rows.flush();
         } while (context.log.hasReadyActions() || router.hasWork() || replicas.hasWork());
         if (membership.isMember()) {
-            holdings.review();
+            lockMemory.review();
             checkpoints.syncLog();
         }
         context.outbox.flush(this::sign);
@@ -233,7 +233,7 @@ public final class Node {
             default ->
                 new Bucket(
                         group,
-                        Messages.parse(BucketImage.parser(), state),
+                        Messages.parse(BucketState.parser(), state),
                         context.rows,
                         (bucket, tenure) -> new BucketService(bucket, tenure, recentWrites));
         };

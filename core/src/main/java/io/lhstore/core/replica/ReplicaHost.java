@@ -4,13 +4,13 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.protocol.wire.LogEntry;
 import io.lhstore.protocol.wire.LogRecord;
 import io.lhstore.protocol.wire.RaftMessage;
-import io.lhstore.raft.Host;
+import io.lhstore.raft.RaftHost;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
 /** Lends one replica's Raft the node's clock, frames and log. */
-record ReplicaHost(Replica replica, Context context, Replicas replicas) implements Host {
+record ReplicaHost(Replica replica, Context context, Replicas replicas) implements RaftHost {
     @Override
     public long now() {
         return context.now();

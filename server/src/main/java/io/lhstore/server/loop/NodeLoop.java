@@ -1,7 +1,7 @@
 package io.lhstore.server.loop;
 
-import io.lhstore.client.net.Transport;
 import io.lhstore.storage.Urgency;
+import io.lhstore.transport.Transport;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.CompletableFuture;

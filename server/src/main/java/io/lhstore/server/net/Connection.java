@@ -1,10 +1,10 @@
 package io.lhstore.server.net;
 
-import io.lhstore.client.net.FrameDecoder;
-import io.lhstore.client.net.Spacing;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.transport.FrameDecoder;
+import io.lhstore.transport.Spacing;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;

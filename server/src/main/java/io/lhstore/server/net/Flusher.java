@@ -1,7 +1,7 @@
 package io.lhstore.server.net;
 
-import io.lhstore.client.net.Spacing;
 import io.lhstore.server.loop.NodeLoop;
+import io.lhstore.transport.Spacing;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;

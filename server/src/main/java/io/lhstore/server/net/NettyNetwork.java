@@ -1,14 +1,14 @@
 package io.lhstore.server.net;
 
-import io.lhstore.client.net.Address;
-import io.lhstore.client.net.FrameDecoder;
-import io.lhstore.client.net.FrameEncoder;
-import io.lhstore.client.net.Transport;
 import io.lhstore.core.io.Network;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.server.loop.NodeLoop;
+import io.lhstore.transport.Address;
+import io.lhstore.transport.FrameDecoder;
+import io.lhstore.transport.FrameEncoder;
+import io.lhstore.transport.Transport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

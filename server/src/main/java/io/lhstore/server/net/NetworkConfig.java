@@ -1,7 +1,7 @@
 package io.lhstore.server.net;
 
-import io.lhstore.client.net.Address;
-import io.lhstore.client.net.Tls;
+import io.lhstore.transport.Address;
+import io.lhstore.transport.Tls;
 import org.jspecify.annotations.Nullable;
 
 /** {@code bufferBytes} is for all connections: half for unfinished frames, half for frames waiting to be sent */

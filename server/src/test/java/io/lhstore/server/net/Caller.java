@@ -1,8 +1,8 @@
 package io.lhstore.server.net;
 
-import io.lhstore.client.net.Address;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.transport.Address;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;

@@ -1,11 +1,11 @@
 package io.lhstore.server.net;
 
-import io.lhstore.client.net.Address;
-import io.lhstore.client.net.Tls;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.server.loop.NodeLoop;
+import io.lhstore.transport.Address;
+import io.lhstore.transport.Tls;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

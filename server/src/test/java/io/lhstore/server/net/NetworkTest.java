@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
-import io.lhstore.client.net.Address;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.transport.Address;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.SocketException;

@@ -2,8 +2,8 @@ package io.lhstore.server.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lhstore.client.net.FrameDecoder;
 import io.lhstore.protocol.wire.Frame;
+import io.lhstore.transport.FrameDecoder;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;

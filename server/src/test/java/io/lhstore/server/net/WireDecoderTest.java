@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.lhstore.client.net.FrameEncoder;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.LogEntry;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.transport.FrameEncoder;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.embedded.EmbeddedChannel;

@@ -1,5 +1,0 @@
-/** What both ends of a connection share: addresses, framing, TLS and the choice of transport. Not public API. */
-@NullMarked
-package io.lhstore.client.net;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,94 @@
+package io.lhstore.core.control;
+
+import io.lhstore.protocol.wire.Member;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A member as the controller sees it: what it last reported, and its load once every ordered move has finished. */
+final class NodeLoad {
+    final int id;
+    Member member;
+
+    long heardAt;
+    boolean live;
+
+    /** 0 until it has reported to this controller, which holds the two-forward fence shut. */
+    long oldestView;
+
+    boolean diskFull;
+    /** A move to it got stuck, so it is not tried again before this time. */
+    long shunnedUntil;
+
+    boolean shunned;
+    /** Its index in the {@link Ring}, or -1. */
+    int seat = -1;
+
+    final IntArrayList buckets = new IntArrayList();
+    long bytes;
+    /** The fraction of the hash space that it stores. Sums of powers of two, so exact. */
+    double share;
+
+    int leaders;
+    double leaderShare;
+    int movesIn;
+    int movesOut;
+
+    NodeLoad(Member member) {
+        this.id = member.getId();
+        this.member = member;
+    }
+
+    void shun(long until) {
+        shunned = true;
+        shunnedUntil = until;
+    }
+
+    boolean welcoming() {
+        return live && !diskFull && !shunned;
+    }
+
+    boolean removed() {
+        return member.getState() == Member.State.REMOVED;
+    }
+
+    /** Being emptied, or given up, by an operator. */
+    boolean retired() {
+        return removed() || member.getLeaving() || member.getState() == Member.State.DRAINING;
+    }
+
+    /** Whether bucket replicas may stay here. */
+    boolean keepsBuckets() {
+        return member.getRole() == Member.Role.ANY && !retired() && !member.getLost();
+    }
+
+    boolean takesBuckets() {
+        return keepsBuckets() && live && !diskFull;
+    }
+
+    boolean sharesMachine(NodeLoad other) {
+        return member.getMachine().equals(other.member.getMachine());
+    }
+
+    boolean sharesZone(NodeLoad other) {
+        return member.getZone().equals(other.member.getZone());
+    }
+
+    static List<Integer> ids(List<NodeLoad> hosts) {
+        return hosts.stream().map(host -> host.id).toList();
+    }
+
+    static List<NodeLoad> without(List<NodeLoad> hosts, NodeLoad unwanted) {
+        List<NodeLoad> rest = new ArrayList<>(hosts);
+        rest.remove(unwanted);
+        return rest;
+    }
+
+    static boolean allStaying(List<NodeLoad> hosts) {
+        return hosts.stream().allMatch(host -> host.live && host.keepsBuckets());
+    }
+
+    static boolean majorityLive(List<NodeLoad> hosts) {
+        return 2 * hosts.stream().filter(host -> host.live).count() > hosts.size();
+    }
+}

@@ -1,0 +1,27 @@
+package io.lhstore.lab.experiment;
+
+import io.lhstore.bench.workload.Crawl;
+import io.lhstore.bench.workload.Dataset;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** An experiment whose load is a multiple of the crawl's peak rate. */
+abstract class AtPeak extends Experiment {
+    @Option(names = "--pages")
+    private int pages = Dataset.DEFAULT_PAGES;
+
+    @Option(names = "--peak", paramLabel = "R", description = "The peak rate, if known. Otherwise it is searched for.")
+    private @Nullable Double knownPeak;
+
+    abstract void disturb(Lab lab, Crawl crawl, double peak);
+
+    @Override
+    final void conduct(Lab lab) {
+        Crawl crawl = lab.loadedCrawl(Dataset.crawl(pages));
+        if (knownPeak != null) {
+            lab.warmUp(crawl);
+        }
+        disturb(lab, crawl, knownPeak == null ? lab.findPeak(crawl) : knownPeak);
+        lab.score.include(crawl.audit(true));
+    }
+}

@@ -1,0 +1,30 @@
+package io.lhstore.lab.experiment;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** {@code bin/lab}. */
+@Command(
+        name = "bin/lab",
+        description = "Starts a cluster, disturbs it under checked load, and holds the figures to targets.",
+        mixinStandardHelpOptions = true,
+        scope = CommandLine.ScopeType.INHERIT,
+        subcommands = {
+            StaleClients.class,
+            SplitUnderLocks.class,
+            Orphans.class,
+            Growth.class,
+            Steady.class,
+            Failover.class,
+            Overload.class,
+            LargeInputs.class,
+        })
+public final class Experiments {
+    private Experiments() {}
+
+    public static void main(String[] args) {
+        System.exit(new CommandLine(new Experiments())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(args));
+    }
+}

@@ -1,5 +1,0 @@
-/** Runs lhstore, PostgreSQL and etcd behind one load generator, and compares them. */
-@NullMarked
-package io.lhstore.peers;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,33 @@
+package io.lhstore.raft;
+
+import io.lhstore.protocol.wire.LogEntry;
+import io.lhstore.protocol.wire.RaftMessage;
+import java.util.List;
+
+/** What one replica needs from its node. No method calls back into the replica before it returns. */
+public interface RaftHost {
+    /** Milliseconds that only grow. They decide when things are tried, never what is true. */
+    long now();
+
+    void send(int node, RaftMessage message);
+
+    void logVote(long term, int vote);
+
+    /** Replaces the durable log from {@code first} on. */
+    void logEntries(long first, List<LogEntry> entries);
+
+    /** Runs the action once all that was logged so far is durable. Actions run in the order given. */
+    void afterSync(Runnable action);
+
+    /** The leader can't bring this replica up to date from its log. Repeated until that changes. */
+    void snapshotNeeded(int node);
+
+    /** For about how many of the groups that this node leads {@link Leader#forEachLagging} names that one. */
+    int groupsLaggingOn(int node);
+
+    /** Picks one of these followers to succeed this node in this group, so that its groups would be shared out evenly. */
+    int chooseHeir(List<Integer> followers);
+
+    /** False while the node should leave leading to others, as when its disk hangs. */
+    boolean fitToLead();
+}

@@ -1,0 +1,54 @@
+package io.lhstore.transport;
+
+import io.netty.resolver.AddressResolver;
+import io.netty.resolver.AddressResolverGroup;
+import io.netty.resolver.InetNameResolver;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Promise;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+
+/** The system's name lookup blocks, so it is kept off the event loop: a slow name server must not stall a node. */
+final class BackgroundResolver extends InetNameResolver {
+    static final AddressResolverGroup<InetSocketAddress> GROUP = new AddressResolverGroup<>() {
+        @Override
+        protected AddressResolver<InetSocketAddress> newResolver(EventExecutor loop) {
+            return new BackgroundResolver(loop).asAddressResolver();
+        }
+    };
+
+    private static final Executor LOOKUPS =
+            Executors.newCachedThreadPool(new DefaultThreadFactory("lhstore-lookup", true));
+
+    private BackgroundResolver(EventExecutor loop) {
+        super(loop);
+    }
+
+    @Override
+    protected void doResolve(String host, Promise<InetAddress> promise) {
+        lookUp(host, promise, found -> found[0]);
+    }
+
+    @Override
+    protected void doResolveAll(String host, Promise<List<InetAddress>> promise) {
+        lookUp(host, promise, List::of);
+    }
+
+    private static <T> void lookUp(String host, Promise<T> promise, Function<InetAddress[], T> pick) {
+        Executor where = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host) ? Runnable::run : LOOKUPS;
+        where.execute(() -> {
+            try {
+                promise.trySuccess(pick.apply(InetAddress.getAllByName(host)));
+            } catch (UnknownHostException e) {
+                promise.tryFailure(e);
+            }
+        });
+    }
+}

@@ -1,0 +1,41 @@
+package io.lhstore.transport;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.WireFormat;
+import io.lhstore.protocol.wire.Frame;
+import java.io.IOException;
+
+/** Two bytes of a frame can become an object of a hundred, so a long frame's messages are counted before parsing. */
+final class PartCount {
+    /** Enough for the whole placement table of 800,000 buckets. */
+    static final int LIMIT = 1 << 20;
+
+    private static final int LEAST_BYTES_PER_PART = 2;
+
+    private PartCount() {}
+
+    static boolean isWithinLimit(byte[] frame, int length) throws IOException {
+        return length <= LIMIT * LEAST_BYTES_PER_PART
+                || count(CodedInputStream.newInstance(frame, 0, length), Frame.getDescriptor()) <= LIMIT;
+    }
+
+    /** No message type contains itself, so the schema bounds the depth. */
+    private static int count(CodedInputStream in, Descriptor type) throws IOException {
+        int parts = 0;
+        for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+            FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
+            if (field != null
+                    && field.getType() == FieldDescriptor.Type.MESSAGE
+                    && WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
+                int outer = in.pushLimit(in.readRawVarint32());
+                parts += 1 + count(in, field.getMessageType());
+                in.popLimit(outer);
+            } else {
+                in.skipField(tag);
+            }
+        }
+        return parts;
+    }
+}

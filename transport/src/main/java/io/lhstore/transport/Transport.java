@@ -1,0 +1,86 @@
+package io.lhstore.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Sockets: epoll on Linux, and NIO elsewhere. */
+public final class Transport {
+    private static final int CONNECT_MILLIS = 2000;
+    /** The kernel drops a connection whose data stays unacknowledged this long: it was cut, or its peer is paused. */
+    private static final int UNACKNOWLEDGED_MILLIS = 4000;
+
+    private static final int IDLE_PROBE_SECONDS = 60;
+    /** Large enough that one read takes a whole batch. The buffer is held only during the read. */
+    private static final AdaptiveRecvByteBufAllocator READ_SIZES =
+            new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 256 << 10);
+
+    private Transport() {}
+
+    /** Event loops on daemon threads. */
+    public static EventLoopGroup newLoops(int threads, String name) {
+        return new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name, true), ioHandlers());
+    }
+
+    public static IoHandlerFactory ioHandlers() {
+        return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    }
+
+    public static Class<? extends ServerChannel> serverChannel() {
+        return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+    }
+
+    /**
+     * Opens a connection to a node. Once the future succeeds, write {@code Frame}s to its channel; {@code handler}
+     * reads {@code Frame}s, and closes the channel on any exception. A host name is looked up on a helper thread.
+     */
+    public static ChannelFuture connect(
+            EventLoopGroup loops, Address address, @Nullable Tls tls, ChannelHandler handler) {
+        return new Bootstrap()
+                .group(loops)
+                .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+                .resolver(BackgroundResolver.GROUP)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        tune(channel);
+                        if (tls != null) {
+                            channel.pipeline().addLast(tls.connecting(channel.alloc()));
+                        }
+                        channel.pipeline().addLast(new FrameEncoder(), new FrameDecoder(), handler);
+                    }
+                })
+                .connect(address.host(), address.port());
+    }
+
+    /** The socket options of every connection, opened or accepted. */
+    public static void tune(Channel channel) {
+        channel.config().setRecvByteBufAllocator(READ_SIZES);
+        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        if (Epoll.isAvailable()) {
+            channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
+            channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, IDLE_PROBE_SECONDS);
+            channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, 1);
+        }
+    }
+}
