@@ -85,6 +85,11 @@ public final class Layout {
         return Math.max(0, placements.groupLimit());
     }
 
+    /** See {@link FeatureLevel}. */
+    public int featureLevel() {
+        return FeatureLevel.of(header.getFeatureLevel());
+    }
+
     public long fence() {
         return header.getFence();
     }

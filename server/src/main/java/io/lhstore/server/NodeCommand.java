@@ -3,6 +3,7 @@ package io.lhstore.server;
 import io.lhstore.core.node.MisconfiguredException;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.FeatureLevel;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.server.net.NetworkConfig;
 import io.lhstore.server.net.Role;
@@ -145,6 +146,9 @@ public final class NodeCommand implements Callable<Integer> {
                 .setMachine(
                         Objects.requireNonNullElse(machine, network.advertise().host()))
                 .setZone(zone)
+                .setFeatureLevel(FeatureLevel.SUPPORTED)
+                .setRelease(Objects.requireNonNullElse(
+                        NodeCommand.class.getPackage().getImplementationVersion(), "unpackaged"))
                 .setRole(named("role", role, Member.Role.ANY, Member.Role.CONTROL, Member.Role.RELAY))
                 .build();
         List<String> seeds = join == null

@@ -4,6 +4,7 @@ import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 
 import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.FeatureLevel;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member;
@@ -57,12 +58,17 @@ final class Cluster {
 
     /** Starts a node, which joins by itself if the cluster exists. */
     Host add(Member.Role role) {
+        return add(role, FeatureLevel.SUPPORTED);
+    }
+
+    Host add(Member.Role role, int featureLevel) {
         int number = hosts.size() + 1;
         Member self = Member.newBuilder()
                 .setAddress(address(number))
                 .setMachine("machine-" + number / nodesPerMachine)
                 .setZone("zone-" + number / nodesPerMachine % zones)
                 .setRole(role)
+                .setFeatureLevel(featureLevel)
                 .build();
         Host host = new Host(world, wires, self, this::seeds, settings, hardware.get());
         hosts.add(host);

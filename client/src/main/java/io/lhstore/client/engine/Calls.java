@@ -155,7 +155,8 @@ final class Calls {
                 backoff.answered();
                 call.answered.accept(response);
             }
-            case INVALID, FORBIDDEN, UNRECOGNIZED -> fail(call, new RefusedException(reason(peer, response)));
+            case INVALID, FORBIDDEN, UNSUPPORTED, UNRECOGNIZED ->
+                fail(call, new RefusedException(reason(peer, response)));
             case RETRY, OVERLOADED, DISK_FULL, WRONG_CLUSTER, NOT_INITIALIZED -> {
                 // An earlier copy's refusal says nothing about the copy that is under way.
                 if (call.peer == peer) {

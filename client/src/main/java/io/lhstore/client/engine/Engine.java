@@ -156,6 +156,11 @@ public final class Engine {
         return router.knownAddresses();
     }
 
+    /** The cluster's feature level, as of the last answer. It is 1 before the first. */
+    public int featureLevel() {
+        return router.featureLevel();
+    }
+
     public Statistics statistics() {
         return tally.statistics(router.image());
     }

@@ -30,6 +30,7 @@ final class Router {
 
     private final Layout layout = new Layout();
     private int image = 1;
+    private int featureLevel = 1;
     private boolean frozen;
     private int[] leaders = new int[0];
     private @Nullable Peer[] byId = new Peer[0];
@@ -56,6 +57,10 @@ final class Router {
 
     int image() {
         return image;
+    }
+
+    int featureLevel() {
+        return featureLevel;
     }
 
     long tableVersion() {
@@ -127,6 +132,7 @@ final class Router {
     void learn(Peer from, Frame frame) {
         if (frame.getTableVersion() > 0) {
             lastHeard = from;
+            featureLevel = Math.max(featureLevel, frame.getClusterLevel());
             hint(frame.getBuckets());
         }
     }

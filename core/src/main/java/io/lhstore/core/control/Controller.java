@@ -2,6 +2,7 @@ package io.lhstore.core.control;
 
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.FeatureLevel;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.GroupFact;
@@ -67,7 +68,8 @@ public final class Controller {
     /** A report with id 0 and an unknown address is from a new node, which will find its id in the table. */
     public void onReport(Report report, long nowMillis) {
         advanceClock(nowMillis);
-        if (roster.hear(report, now)) {
+        boolean tooOld = FeatureLevel.of(report.getMember().getFeatureLevel()) < layout.featureLevel();
+        if (!tooOld && roster.hear(report, now)) {
             safePoint.hearCollectable(report.getCollectable());
             for (GroupFact fact : report.getGroupsList()) {
                 // A leader that has been deposed, and doesn't know yet, may hear of nodes that joined since.
@@ -136,8 +138,10 @@ public final class Controller {
 
     private @Nullable Table delta() {
         List<Member> members = roster.takeChanges();
+        int featureLevel = Math.max(layout.featureLevel(), roster.featureLevel());
         if (members.isEmpty()
                 && plan.changes().isEmpty()
+                && featureLevel == layout.featureLevel()
                 && safePoint.fence() == layout.fence()
                 && safePoint.safe() == layout.safePoint()) {
             return null;
@@ -146,6 +150,7 @@ public final class Controller {
                 .setSince(layout.version())
                 .setVersion(layout.version() + 1)
                 .setBuckets(plan.image())
+                .setFeatureLevel(featureLevel)
                 .setFence(safePoint.fence())
                 .setSafePoint(safePoint.safe())
                 .setParameters(layout.parameters())

@@ -43,6 +43,7 @@ public final class Genesis {
                 .setVersion(1)
                 .setBuckets(parameters.getInitialBuckets())
                 .setParameters(parameters)
+                .setFeatureLevel(Roster.commonLevel(init.getMembersList().stream()))
                 .addAllMembers(init.getMembersList());
 
         List<NodeLoad> system = SystemGroups.choose(roster.all(), List.of(roster.get(1)), List.of());

@@ -2,6 +2,7 @@ package io.lhstore.core.control;
 
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.FeatureLevel;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Report;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,6 +87,8 @@ final class Roster {
         Member described = host.member.toBuilder()
                 .setMachine(sender.getMachine())
                 .setZone(sender.getZone())
+                .setFeatureLevel(sender.getFeatureLevel())
+                .setRelease(sender.getRelease())
                 .setRoleValue(sender.getRoleValue())
                 .build();
         if (!described.equals(host.member)) {
@@ -117,6 +121,17 @@ final class Roster {
     /** No live node routes, or has a forwarded request in flight, under an older table than this. */
     long oldestView() {
         return oldestView;
+    }
+
+    /** What every member supports. One that is up counts only once it has said so, since it may have been downgraded. */
+    int featureLevel() {
+        return oldestView == 0
+                ? 1
+                : commonLevel(hosts.stream().filter(host -> !host.removed()).map(host -> host.member));
+    }
+
+    static int commonLevel(Stream<Member> members) {
+        return FeatureLevel.of(members.mapToInt(Member::getFeatureLevel).min().orElse(0));
     }
 
     void setState(NodeLoad host, Member.State state) {

@@ -14,6 +14,7 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.wire.Checkpoint;
 import io.lhstore.protocol.wire.LogBatch;
 import io.lhstore.protocol.wire.LogRecord;
+import io.lhstore.protocol.wire.Table;
 import java.util.List;
 
 /**
@@ -47,7 +48,7 @@ final class Checkpoints {
         Checkpoint checkpoint =
                 Messages.parseCopy(Checkpoint.parser(), environment.rows().checkpoint());
         long rowsSequence = environment.rows().sequence();
-        membership.follow(checkpoint.getTable());
+        follow(checkpoint.getTable());
         context.raiseSafePoint(checkpoint.getSafePoint());
         checkpoint.getReplicasList().forEach(replicas::restore);
         replayedSequence = checkpoint.getSequence();
@@ -110,10 +111,16 @@ final class Checkpoints {
                         });
     }
 
+    /** What follows a table of a higher level must not be replayed, since it would be misread. */
+    private void follow(Table table) {
+        Compatibility.require(table.getFeatureLevel(), membership.self().getFeatureLevel());
+        membership.follow(table);
+    }
+
     private void replay(LogBatch batch) {
         for (LogRecord record : batch.getRecordsList()) {
             if (record.hasTable()) {
-                membership.follow(record.getTable());
+                follow(record.getTable());
             } else if (record.hasSafePoint()) {
                 context.raiseSafePoint(record.getSafePoint());
             } else {

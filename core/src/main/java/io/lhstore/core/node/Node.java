@@ -41,6 +41,7 @@ public final class Node {
     private final Admission admission;
     private final Router router;
     private final Membership membership;
+    private final Compatibility compatibility;
     private final Reporter reporter;
     private final Checkpoints checkpoints;
     private final Upkeep upkeep;
@@ -59,6 +60,7 @@ public final class Node {
         recentWrites = new RecentWrites(settings.getInt(Setting.RECENT_WRITE_SLOTS));
         replicas = new Replicas(context, this::load);
         admission = new Admission(context);
+        compatibility = new Compatibility(context, self);
         Directory directory = new Directory(context, replicas);
         router = new Router(context, replicas, directory, admission);
         membership = new Membership(self, seeds, context, replicas);
@@ -74,6 +76,9 @@ public final class Node {
 
     /** From a client or a peer. Answers to a client go to the same connection number. */
     public void receive(long connection, Frame frame) {
+        if (!compatibility.admits(frame)) {
+            return;
+        }
         long cluster = context.layout.parameters().getCluster();
         boolean ours = membership.isMember() && frame.getCluster() == cluster;
         int from = frame.getFrom();
@@ -144,7 +149,9 @@ public final class Node {
     }
 
     private Frame.Builder sign(Frame.Builder frame) {
-        return frame.setCluster(context.layout.parameters().getCluster())
+        return compatibility
+                .sign(frame)
+                .setCluster(context.layout.parameters().getCluster())
                 .setFrom(context.self())
                 .setBuckets(context.layout.buckets())
                 .setTableVersion(context.layout.version())
