@@ -37,6 +37,34 @@ class LargeValuesTest {
         }
     }
 
+    @Test
+    void readersMayAskForMoreThanTheNodesHeaps(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+        byte[] value = new byte[500_000];
+        new Random(1).nextBytes(value);
+        List<Key> keys =
+                IntStream.range(0, 600).mapToObj(row -> Key.of("row" + row)).toList();
+        try (LocalCluster cluster = LocalCluster.at(folder)
+                        .up(LocalCluster.Options.forTests().nodes(3));
+                Store store = cluster.builder().connect()) {
+            for (int first = 0; first < keys.size(); first += 20) {
+                List<Key> some = keys.subList(first, first + 20);
+                store.transact(tx -> {
+                    some.forEach(key -> tx.put(key, value));
+                    return null;
+                });
+            }
+            try (Store fresh = cluster.builder().connect()) {
+                Map<Key, byte[]> all = fresh.transact(tx -> tx.getAll(keys));
+                assertThat(keys).allMatch(key -> Arrays.equals(all.get(key), value));
+            }
+            assertThat(keys.stream()
+                            .map(key -> store.transactAsync(
+                                    tx -> Arrays.equals(tx.get(key).orElseThrow(), value)))
+                            .toList())
+                    .allMatch(CompletableFuture::join);
+        }
+    }
+
     @ParameterizedTest(name = "{0} rows of {1} bytes, with values of {2}")
     @CsvSource({"100000, 70, 600", "8000, 8192, 16"})
     void theLargestTransactionsOfSmallValuesFitBesideACheckpoint(

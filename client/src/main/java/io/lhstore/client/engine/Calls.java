@@ -30,7 +30,6 @@ final class Calls {
     /** Data is given time to pass at this rate before it is sent again: on a slow link, copies only slow each other. */
     private static final int SLOWEST_BYTES_PER_MILLI = 2000;
 
-    private static final int DRAINED_MILLIS = 125;
     private static final int GOODBYE_MILLIS = 1000;
 
     private final Timers timers;
@@ -247,20 +246,7 @@ final class Calls {
         } else if (waited >= LOST_MILLIS + peer.waitingBytes / SLOWEST_BYTES_PER_MILLI) {
             call.rotation++;
             retry(call, true);
-        } else if (seemsDropped(call, peer) && peer.remindedAt != timers.now()) {
-            peer.remindedAt = timers.now();
-            retry(call, true);
         }
-    }
-
-    /**
-     * A node drops answers when too many large ones are queued. If those have stopped coming, the reads that are left
-     * are asked for again, one in each sweep so that the queue does not overflow anew.
-     */
-    private boolean seemsDropped(Call call, Peer peer) {
-        return (call.request.hasGet() || call.request.hasScan())
-                && peer.streamedAt > call.sentAt
-                && timers.now() - peer.streamedAt >= DRAINED_MILLIS;
     }
 
     static UnavailableException timedOut(Call call) {

@@ -19,8 +19,6 @@ final class Peer {
     long usedAt;
     /** When part of a long frame last came from it. Other answers may be queued behind that. */
     long streamedAt = Long.MIN_VALUE;
-    /** When a read whose answer it seemed to have dropped was last sent again. */
-    long remindedAt = Long.MIN_VALUE;
     /** It hung up or fell silent, and has not been heard since. */
     boolean suspect;
     /** It is suspect for its silence, and not for a broken connection, so it may only be slow. */

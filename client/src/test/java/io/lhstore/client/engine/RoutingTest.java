@@ -116,17 +116,13 @@ class RoutingTest {
     }
 
     @Test
-    void readsLeftOverAfterLargeAnswersAreAskedForAgainOneAtATime() {
+    void readsWhoseAnswersAreHeldBackAreNotAskedForAgain() {
         get("a");
         get("b");
         script.expect("1 get a", "1 get b");
         script.pass(25);
         script.engine.receiving("1");
-        script.pass(125);
-        script.expect("1 get a");
-        script.pass(25);
-        script.expect("1 get b");
-        script.pass(1000);
+        script.pass(2000);
         script.expect();
     }
 

@@ -184,7 +184,10 @@ public final class Node {
         if (response == null) {
             router.fromClient(connection, request);
         } else if (request.getId() != 0) {
-            context.outbox.reply(connection, response.setId(request.getId()).build());
+            context.outbox.reply(
+                    connection,
+                    response.setId(request.getId()).build(),
+                    () -> receiveFromClient(connection, request, foreign));
         }
     }
 

@@ -47,7 +47,7 @@ public final class Admission {
         boolean backlogged = request.hasPrewrite() && prewriteBytes + context.backlogBytes() > backlogLimit;
         requests++;
         prewriteBytes += bytesOf(request);
-        if (backlogged || requests > limitFor(request)) {
+        if (backlogged || Math.max(requests, context.rows.unfinishedReads()) > limitFor(request)) {
             context.count(Counter.OVERLOAD_REFUSALS);
             call.reply(Code.OVERLOADED, "node " + context.self() + " is overloaded");
         }

@@ -59,13 +59,16 @@ public final class Router {
     public void fromClient(long connection, Request request) {
         accept(request, Source.CLIENT, response -> {
             if (request.getId() != 0) {
-                context.outbox.reply(connection, response.build());
+                context.outbox.reply(connection, response.build(), () -> fromClient(connection, request));
             }
         });
     }
 
     public void fromPeer(int node, Request request) {
-        accept(request, Source.PEER, response -> context.outbox.send(node, response.build()));
+        accept(
+                request,
+                Source.PEER,
+                response -> context.outbox.send(node, response.build(), () -> fromPeer(node, request)));
     }
 
     public void answered(Response response) {
@@ -106,6 +109,7 @@ public final class Router {
     }
 
     public void flush() {
+        context.outbox.resumeHeld();
         relay.flush();
         for (var question = context.questions.poll(); question != null; question = context.questions.poll()) {
             accept(question.request(), Source.SELF, question.answer());

@@ -39,7 +39,7 @@ public final class Context {
         random = environment.random();
         clock = new Clock(settings.get(Setting.HEARTBEAT_MILLIS));
         hurry = new Hurry(clock);
-        outbox = new Outbox(environment.network(), layout, counters);
+        outbox = new Outbox(environment.network(), layout, counters, settings.get(Setting.REQUEST_LIMIT));
         log = new SharedLog(environment, settings, clock, counters);
         rows = new SharedRows(environment, log, settings.get(Setting.BATCH_BYTES));
     }

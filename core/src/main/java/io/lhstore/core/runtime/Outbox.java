@@ -41,14 +41,16 @@ public final class Outbox {
     private final Network network;
     private final Layout layout;
     private final Counters counters;
+    private final AnswerFlow flow;
     private final List<Draft> drafts = new ArrayList<>();
     private final Int2ObjectMap<Draft> byNode = new Int2ObjectOpenHashMap<>();
     private final Long2ObjectMap<Draft> byConnection = new Long2ObjectOpenHashMap<>();
 
-    Outbox(Network network, Layout layout, Counters counters) {
+    Outbox(Network network, Layout layout, Counters counters, long mostHeld) {
         this.network = network;
         this.layout = layout;
         this.counters = counters;
+        flow = new AnswerFlow(this::queuedFor, network::room, mostHeld);
     }
 
     public void send(int node, RaftMessage message) {
@@ -63,8 +65,12 @@ public final class Outbox {
         forNode(node, request).addRequests(request);
     }
 
-    public void send(int node, Response response) {
-        forNode(node, response).addResponses(response);
+    /** Answers a request that a node forwarded, as {@link #reply} does a client's. */
+    public void send(int node, Response response, Runnable serveAgain) {
+        Response passed = pass(-node, response, serveAgain);
+        if (passed != null) {
+            forNode(node, passed).addResponses(passed);
+        }
     }
 
     /** To a node that the table may not list. */
@@ -72,7 +78,12 @@ public final class Outbox {
         open(new Draft(0, 0, address)).frame.addPeer(message);
     }
 
-    public void reply(long connection, Response response) {
+    /** A large answer that has no room is held back: {@code serveAgain} runs later, and must lead to this call again. */
+    public void reply(long connection, Response answer, Runnable serveAgain) {
+        Response response = pass(connection, answer, serveAgain);
+        if (response == null) {
+            return;
+        }
         Draft draft = byConnection.get(connection);
         if (draft == null || draft.bytes >= Limits.FRAME_TARGET_BYTES) {
             draft = open(new Draft(0, connection, null));
@@ -80,6 +91,11 @@ public final class Outbox {
         }
         draft.bytes += response.getSerializedSize();
         draft.frame.addResponses(response);
+    }
+
+    /** Serves again what was held back and has room now. */
+    public void resumeHeld() {
+        flow.resume();
     }
 
     /** Sends the frames, after {@code sender} has filled in what each says about this node. */
@@ -102,6 +118,34 @@ public final class Outbox {
         }
         counters.add(Counter.FRAMES_SENT, drafts.size());
         drafts.clear();
+        flow.flushed();
+    }
+
+    /** What to send now, if anything. A destination is a client's connection, or minus a node's id. */
+    private @Nullable Response pass(long destination, Response answer, Runnable serveAgain) {
+        return switch (flow.offer(destination, answer, serveAgain)) {
+            case SEND -> answer;
+            case HELD -> {
+                counters.increment(Counter.ANSWERS_HELD);
+                yield null;
+            }
+            case REFUSE -> {
+                counters.increment(Counter.OVERLOAD_REFUSALS);
+                yield Response.newBuilder()
+                        .setId(answer.getId())
+                        .setCode(Response.Code.OVERLOADED)
+                        .setDetail("too many large answers wait to be sent")
+                        .build();
+            }
+        };
+    }
+
+    private long queuedFor(long destination) {
+        if (destination > 0) {
+            return network.queuedFor(destination);
+        }
+        Member member = layout.member((int) -destination);
+        return member == null ? 0 : network.queuedFor(member.getAddress());
     }
 
     private Frame.Builder forNode(int node, MessageLite message) {

@@ -32,6 +32,7 @@ public final class SharedRows {
     private long changeBytes;
     private long writingBytes;
     private boolean awaited;
+    private int unfinishedReads;
 
     /** Each does its read, and returns what to do with the result on the node's thread. */
     private List<Function<Rows, Fetched>> reads = new ArrayList<>();
@@ -64,10 +65,24 @@ public final class SharedRows {
 
     /** Reads in a batch with others, which ends early once the {@code bytes} of its results are many. */
     public <T> void read(Function<Rows, T> read, ToLongFunction<T> bytes, Consumer<T> done) {
+        Consumer<T> counted = counted(done);
         enqueue(rows -> {
             T result = read.apply(rows);
-            return new Fetched(() -> done.accept(result), bytes.applyAsLong(result));
+            return new Fetched(() -> counted.accept(result), bytes.applyAsLong(result));
         });
+    }
+
+    /** The reads that the workers have not finished. Behind a stuck disk, they outlast the requests that caused them. */
+    public int unfinishedReads() {
+        return unfinishedReads;
+    }
+
+    private <T> Consumer<T> counted(Consumer<T> done) {
+        unfinishedReads++;
+        return result -> {
+            unfinishedReads--;
+            done.accept(result);
+        };
     }
 
     /** See {@link Rows#readAtOnce}. */
@@ -84,7 +99,7 @@ public final class SharedRows {
 
     /** For work that may take long. */
     public <T> void inBulk(Function<Rows, T> work, Consumer<T> done) {
-        environment.workers().run(Lane.BULK, () -> work.apply(environment.rows()), done);
+        environment.workers().run(Lane.BULK, () -> work.apply(environment.rows()), counted(done));
     }
 
     public void inBulk(Consumer<Rows> work, Runnable done) {

@@ -1,5 +1,6 @@
 package io.lhstore.server.net;
 
+import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -22,6 +23,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private static final int STALLED_FRAME_SWEEPS = 10;
     private static final int UNUSED_PEER_SWEEPS = 60;
+    /** Above the window for large answers, so that a client that is fetching those can still commit. */
+    private static final int STOP_READING_BYTES = 4 * Limits.FRAME_TARGET_BYTES;
+    /** Once a frame of this size has left, answers that were held back may have room. */
+    private static final int LARGE_FRAME_BYTES = 64 << 10;
 
     final long number;
     private final NettyNetwork network;
@@ -37,6 +42,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private long roundTripNanos;
     private boolean toPeer;
+    private boolean admitted;
     private boolean unflushed;
     private long unfinishedBytes;
     private long queuedBytes;
@@ -65,34 +71,56 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return roundTripNanos;
     }
 
-    void joinPeer() {
-        toPeer = true;
+    long queuedBytes() {
+        return queuedBytes;
     }
 
-    /** Drops the frame if too much is waiting already. An empty queue takes a frame of any size. */
+    void joinPeer() {
+        toPeer = true;
+        network.identified(channel);
+    }
+
+    /** A frame for a peer is dropped if too much is waiting already, but an empty queue takes one of any size. */
     void write(Frame frame) {
-        if (queuedBytes > traffic.limitBytes / 2 || (queuedBytes > 0 && traffic.queuedBytes > traffic.limitBytes)) {
+        boolean forPeer = toPeer;
+        if (forPeer
+                && (queuedBytes > traffic.limitBytes / 2
+                        || (queuedBytes > 0 && traffic.queuedForPeers > traffic.limitBytes))) {
             traffic.framesDropped++;
             return;
         }
         int bytes = frame.getSerializedSize();
-        queuedBytes += bytes;
-        traffic.queuedBytes += bytes;
+        queue(bytes, forPeer);
         sweepsSinceWrite = 0;
         if (bytes > 0) {
             sweepsSinceUse = 0;
         }
         timer.answered(frame);
         channel.write(frame).addListener(written -> {
-            queuedBytes -= bytes;
-            traffic.queuedBytes -= bytes;
+            queue(-bytes, forPeer);
             if (!written.isSuccess()) {
                 fail(written.cause());
+            } else if (bytes >= LARGE_FRAME_BYTES) {
+                network.drained();
             }
         });
         if (!unflushed) {
             unflushed = true;
             network.flushLater(this, toPeer);
+        }
+    }
+
+    /** A client that does not take its answers gets to ask nothing more. Two peers doing that would deadlock. */
+    private void queue(int bytes, boolean forPeer) {
+        queuedBytes += bytes;
+        if (forPeer) {
+            traffic.queuedForPeers += bytes;
+            return;
+        }
+        traffic.queuedForClients += bytes;
+        boolean reads = queuedBytes <= (traffic.queuedForClients > traffic.limitBytes ? 0 : STOP_READING_BYTES);
+        if (reads != channel.config().isAutoRead()) {
+            channel.config().setAutoRead(reads);
         }
     }
 
@@ -147,12 +175,28 @@ final class Connection extends ChannelInboundHandlerAdapter {
             refuse("it sent what only a node may send, with the " + role + " certificate");
         } else if (!frame.getCaller().isEmpty()) {
             network.calledBy(frame.getCaller(), this);
+        } else if (!toPeer && !admitted && !(admitted = network.admitClient(channel))) {
+            turnAway(frame);
         } else {
             if (!toPeer) {
                 timer.asked(frame);
             }
             network.deliver(number, role == Role.CLIENT ? withoutForbidden(frame) : frame);
         }
+    }
+
+    private void turnAway(Frame frame) {
+        String reason = network.whyFull();
+        Frame.Builder refusals = Frame.newBuilder();
+        for (Request request : frame.getRequestsList()) {
+            refusals.addResponses(Response.newBuilder()
+                    .setId(request.getId())
+                    .setCode(Response.Code.OVERLOADED)
+                    .setDetail(reason));
+        }
+        write(refusals.build());
+        flush();
+        refuse(reason);
     }
 
     private Frame withoutForbidden(Frame frame) {
@@ -188,12 +232,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (growth > 0 && traffic.unfinishedBytes > traffic.limitBytes * (toPeer ? 2 : 1)) {
             refuse("unfinished frames fill this node's buffers");
         }
-    }
-
-    /** A client that does not take its answers gets to ask nothing more. Two peers doing that would deadlock. */
-    @Override
-    public void channelWritabilityChanged(ChannelHandlerContext context) {
-        channel.config().setAutoRead(toPeer || channel.isWritable());
     }
 
     @Override

@@ -1,7 +1,6 @@
 package io.lhstore.server.net;
 
 import io.lhstore.core.io.Network;
-import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.server.loop.NodeLoop;
@@ -15,7 +14,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import java.util.HashMap;
@@ -31,13 +29,12 @@ import org.slf4j.LoggerFactory;
 /** A node's sockets, on the node's own thread. Nothing reaches a socket before {@link #flush}. */
 public final class NettyNetwork implements Network {
     private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
-    private static final WriteBufferWaterMark STOP_READING =
-            new WriteBufferWaterMark(Limits.FRAME_TARGET_BYTES, 2 * Limits.FRAME_TARGET_BYTES);
 
     private final NodeLoop loop;
     private final NetworkConfig config;
     private final ObjLongConsumer<Request.OperationCase> requestNanos;
     private final Traffic traffic;
+    private final Seats seats;
     private final LongObjectMap<Connection> connections = new LongObjectHashMap<>();
     private final Map<String, Peer> peers = new HashMap<>();
 
@@ -47,13 +44,13 @@ public final class NettyNetwork implements Network {
     private final Flusher toClients;
     private ObjLongConsumer<Frame> receiver = (frame, connection) -> {};
     private long lastNumber;
-    private int accepted;
 
     public NettyNetwork(NodeLoop loop, NetworkConfig config, ObjLongConsumer<Request.OperationCase> requestNanos) {
         this.loop = loop;
         this.config = config;
         this.requestNanos = requestNanos;
         this.traffic = new Traffic(config.bufferBytes());
+        this.seats = new Seats(config.maxConnections(), Seats.openFileLimit(), traffic);
         toPeers = new Flusher(loop);
         toClients = new Flusher(loop);
     }
@@ -67,7 +64,6 @@ public final class NettyNetwork implements Network {
                 .group(loop)
                 .channel(Transport.serverChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, STOP_READING)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -90,6 +86,24 @@ public final class NettyNetwork implements Network {
         }
     }
 
+    @Override
+    public long queuedFor(String address) {
+        Peer peer = peers.get(address);
+        return peer == null ? 0 : peer.queuedBytes();
+    }
+
+    @Override
+    public long queuedFor(long connection) {
+        Connection open = connections.get(connection);
+        return open == null ? 0 : open.queuedBytes();
+    }
+
+    /** The other half is for small answers. */
+    @Override
+    public long room() {
+        return traffic.limitBytes / 2 - traffic.queuedForClients;
+    }
+
     /** One write for each connection that has frames: now, or as soon as its {@link Flusher} allows. */
     public void flush() {
         toPeers.flush();
@@ -100,15 +114,8 @@ public final class NettyNetwork implements Network {
         return traffic.metrics(connections.size());
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // Nothing is left to do if closing fails.
     private void accept(Channel channel, Consumer<ChannelPipeline> http) {
-        if (accepted >= config.maxConnections()) {
-            traffic.refused(channel.remoteAddress(), "this node has its limit of " + accepted + " connections");
-            channel.close();
-            return;
-        }
-        accepted++;
-        channel.closeFuture().addListener(closed -> accepted--);
+        seats.arrived(channel);
         Transport.tune(channel);
         if (config.tls() != null) {
             channel.pipeline().addLast(config.tls().accepting(channel.alloc()));
@@ -153,6 +160,23 @@ public final class NettyNetwork implements Network {
     void calledBy(String address, Connection connection) {
         connection.joinPeer();
         loop.guard(() -> peer(address).accept(connection));
+    }
+
+    void identified(Channel peer) {
+        seats.identified(peer);
+    }
+
+    boolean admitClient(Channel channel) {
+        return seats.admitClient(channel);
+    }
+
+    String whyFull() {
+        return config.advertise() + " " + seats.whyFull();
+    }
+
+    /** Any call through the guard makes a turn. */
+    void drained() {
+        loop.execute(() -> loop.guard(() -> {}));
     }
 
     void deliver(long connection, Frame frame) {

@@ -61,6 +61,11 @@ final class Peer {
         sendWaiting();
     }
 
+    long queuedBytes() {
+        Connection connection = best();
+        return connection == null ? waitingBytes : connection.queuedBytes();
+    }
+
     boolean isIdle() {
         return !dialing && best() == null;
     }

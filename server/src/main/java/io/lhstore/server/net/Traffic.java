@@ -9,11 +9,12 @@ final class Traffic {
     private static final Logger LOG = LoggerFactory.getLogger(Traffic.class);
     private static final int WARNINGS_PER_SWEEP = 5;
 
-    /** The limit of each of {@link #unfinishedBytes} and {@link #queuedBytes}. */
+    /** The limit of each of {@link #unfinishedBytes}, {@link #queuedForPeers} and {@link #queuedForClients}. */
     final long limitBytes;
 
     long unfinishedBytes;
-    long queuedBytes;
+    long queuedForPeers;
+    long queuedForClients;
     long framesDropped;
     private long connectionsRefused;
     private int warnings;
@@ -39,7 +40,7 @@ final class Traffic {
                 "connections", connections,
                 "connections_refused_total", connectionsRefused,
                 "frames_dropped_total", framesDropped,
-                "network_queued_bytes", queuedBytes,
+                "network_queued_bytes", queuedForPeers + queuedForClients,
                 "network_unfinished_bytes", unfinishedBytes);
     }
 }

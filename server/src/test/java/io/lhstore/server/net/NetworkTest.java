@@ -140,15 +140,37 @@ class NetworkTest {
     }
 
     @Test
-    void connectionsOverTheLimitAreClosed() throws Exception {
-        try (Endpoint node = new Endpoint(Endpoint.freeAddress(), null, 1)) {
+    void clientsOverTheLimitAreToldSoAndPeersStillGetIn() throws Exception {
+        try (Endpoint node = new Endpoint(Endpoint.freeAddress(), null, 1);
+                Endpoint peer = new Endpoint(null)) {
             try (Caller first = new Caller(node.address).greet();
-                    Caller second = new Caller(node.address)) {
+                    Caller second = new Caller(node.address).greet()) {
+                first.send(Caller.ping(1)).receive();
+                assertThat(second.send(Caller.ping(2)).receive().getResponses(0).getDetail())
+                        .contains("limit of 1 clients");
                 assertThat(second.isCutOff()).isTrue();
-                assertThat(first.send(Caller.ping(1)).receive().getResponsesCount())
+                peer.send(node.address, NOTE);
+                await().until(() -> node.received.contains(NOTE));
+                assertThat(first.send(Caller.ping(3)).receive().getResponsesCount())
                         .isOne();
             }
             await().atMost(Duration.ofSeconds(10)).ignoreExceptions().untilAsserted(() -> assertAnswers(node));
+        }
+    }
+
+    @Test
+    void connectionsThatSayNothingMakeWayForNewOnes() throws Exception {
+        List<Caller> silent = new ArrayList<>();
+        try (Endpoint node = new Endpoint(Endpoint.freeAddress(), null, 1)) {
+            for (int i = 0; i < Seats.FEWEST_STRANGERS + 2; i++) {
+                silent.add(new Caller(node.address));
+            }
+            assertThat(silent.getFirst().isCutOff()).isTrue();
+            assertAnswers(node);
+        } finally {
+            for (Caller caller : silent) {
+                caller.close();
+            }
         }
     }
 

@@ -259,6 +259,21 @@ public final class Host implements Wires.Endpoint {
         }
 
         @Override
+        public long queuedFor(String address) {
+            return 0;
+        }
+
+        @Override
+        public long queuedFor(long connection) {
+            return 0;
+        }
+
+        @Override
+        public long room() {
+            return Long.MAX_VALUE;
+        }
+
+        @Override
         public void onLoop(Runnable input) {
             loop.submit(input);
         }

@@ -1,0 +1,131 @@
+package io.lhstore.core.runtime;
+
+import io.lhstore.protocol.wire.Response;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * Flow control by the answers' bytes. Nobody knows a value's size before it is read, so a large answer that finds no
+ * room lets go of its bytes, and its request waits. Once there is room, that much is reserved and the request is served
+ * again, as any request may be. So a waiting answer takes no memory, and a value is read twice at most.
+ */
+final class AnswerFlow {
+    /** Smaller answers always pass. The limit on requests in progress bounds them. */
+    static final int LARGE_BYTES = 4 << 10;
+    /** One destination is given another large answer while it has less than this on its way. */
+    static final int WINDOW_BYTES = 2 << 20;
+
+    enum Verdict {
+        SEND,
+        HELD,
+        /** Too many requests wait already. */
+        REFUSE
+    }
+
+    private record Held(int bytes, Runnable serveAgain) {}
+
+    /** The large answers for one destination that the network does not have yet, by the ids of their requests. */
+    private static final class Line {
+        final long destination;
+        final Long2ObjectLinkedOpenHashMap<Held> held = new Long2ObjectLinkedOpenHashMap<>(0);
+        final Long2LongMap reserved = new Long2LongOpenHashMap(0);
+        long reservedBytes;
+        long draftedBytes;
+
+        Line(long destination) {
+            this.destination = destination;
+        }
+    }
+
+    private final LongUnaryOperator queuedFor;
+    private final LongSupplier room;
+    private final long mostHeld;
+    private final Long2ObjectLinkedOpenHashMap<Line> lines = new Long2ObjectLinkedOpenHashMap<>();
+    private long promisedBytes;
+    private int heldCount;
+
+    /**
+     * @param queuedFor the bytes that the network holds for a destination
+     * @param room how many more it can take for all of them
+     */
+    AnswerFlow(LongUnaryOperator queuedFor, LongSupplier room, long mostHeld) {
+        this.queuedFor = queuedFor;
+        this.room = room;
+        this.mostHeld = mostHeld;
+    }
+
+    Verdict offer(long destination, Response answer, Runnable serveAgain) {
+        Line line = lines.get(destination);
+        boolean expected = line != null && endReservation(line, answer.getId());
+        int bytes = answer.getSerializedSize();
+        if (bytes < LARGE_BYTES) {
+            return Verdict.SEND;
+        }
+        if (line == null) {
+            line = new Line(destination);
+            lines.put(destination, line);
+        }
+        if (expected || (line.held.isEmpty() && hasRoom(line))) {
+            line.draftedBytes += bytes;
+            promisedBytes += bytes;
+            return Verdict.SEND;
+        }
+        if (heldCount >= mostHeld) {
+            return Verdict.REFUSE;
+        }
+        // A request that was sent again keeps its one place.
+        heldCount += line.held.put(answer.getId(), new Held(bytes, serveAgain)) == null ? 1 : 0;
+        return Verdict.HELD;
+    }
+
+    /** Serves the requests whose answers have room now. Destinations take turns. */
+    void resume() {
+        if (heldCount == 0) {
+            return;
+        }
+        List<Runnable> resumed = new ArrayList<>();
+        for (Line line : List.copyOf(lines.values())) {
+            while (!line.held.isEmpty() && hasRoom(line)) {
+                long id = line.held.firstLongKey();
+                Held held = line.held.removeFirst();
+                heldCount--;
+                endReservation(line, id);
+                line.reserved.put(id, held.bytes);
+                line.reservedBytes += held.bytes;
+                promisedBytes += held.bytes;
+                lines.getAndMoveToLast(line.destination);
+                resumed.add(held.serveAgain);
+            }
+        }
+        resumed.forEach(Runnable::run);
+    }
+
+    /** The network now has, and counts, all that was passed. */
+    void flushed() {
+        for (var each = lines.values().iterator(); each.hasNext(); ) {
+            Line line = each.next();
+            promisedBytes -= line.draftedBytes;
+            line.draftedBytes = 0;
+            if (line.held.isEmpty() && line.reserved.isEmpty()) {
+                each.remove();
+            }
+        }
+    }
+
+    private boolean endReservation(Line line, long id) {
+        long bytes = line.reserved.remove(id);
+        line.reservedBytes -= bytes;
+        promisedBytes -= bytes;
+        return bytes > 0;
+    }
+
+    private boolean hasRoom(Line line) {
+        return promisedBytes < room.getAsLong()
+                && line.reservedBytes + line.draftedBytes + queuedFor.applyAsLong(line.destination) < WINDOW_BYTES;
+    }
+}

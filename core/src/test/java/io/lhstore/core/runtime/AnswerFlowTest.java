@@ -1,0 +1,73 @@
+package io.lhstore.core.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.runtime.AnswerFlow.Verdict;
+import io.lhstore.protocol.wire.Response;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AnswerFlowTest {
+    private static final ByteString VALUE = ByteString.copyFrom(new byte[500_000]);
+    private static final long ROOM = 8 << 20;
+
+    private final long[] queued = new long[20];
+    private final List<Response> sent = new ArrayList<>();
+    private final AnswerFlow flow = new AnswerFlow(to -> queued[(int) to], () -> ROOM - total(), 1000);
+    private int reads;
+
+    @Test
+    void everyAnswerIsSentOnceWithinTheRoomAndReadTwiceAtMost() {
+        for (int id = 0; id < 1000; id++) {
+            serve(id % queued.length, id);
+        }
+        for (int turn = 0; turn < 100; turn++) {
+            assertThat(total()).isLessThan(ROOM + 2 * VALUE.size());
+            flow.flushed();
+            Arrays.fill(queued, 0);
+            flow.resume();
+        }
+        assertThat(sent).extracting(Response::getId).hasSize(1000).doesNotHaveDuplicates();
+        assertThat(reads).isLessThanOrEqualTo(2000);
+    }
+
+    @Test
+    void aClientThatDoesNotReadHoldsUpOnlyItsOwnLargeAnswers() {
+        for (int id = 0; id < 100; id++) {
+            serve(1, id);
+            flow.flushed();
+            flow.resume();
+        }
+        assertThat(queued[1]).isLessThan(AnswerFlow.WINDOW_BYTES + 2 * VALUE.size());
+        assertThat(serve(2, 0)).isEqualTo(Verdict.SEND);
+        assertThat(flow.offer(1, Response.newBuilder().setId(200).build(), () -> {}))
+                .isEqualTo(Verdict.SEND);
+    }
+
+    @Test
+    void waitingRequestsAreBoundedAndARepeatedOneCountsOnce() {
+        queued[1] = AnswerFlow.WINDOW_BYTES;
+        for (int i = 0; i < 1999; i++) {
+            assertThat(serve(1, i / 2)).isEqualTo(Verdict.HELD);
+        }
+        assertThat(serve(1, 1000)).isEqualTo(Verdict.REFUSE);
+    }
+
+    private Verdict serve(int to, long id) {
+        reads++;
+        Response answer = Response.newBuilder().setId(id).setValue(VALUE).build();
+        Verdict verdict = flow.offer(to, answer, () -> serve(to, id));
+        if (verdict == Verdict.SEND) {
+            sent.add(answer);
+            queued[to] += answer.getSerializedSize();
+        }
+        return verdict;
+    }
+
+    private long total() {
+        return Arrays.stream(queued).sum();
+    }
+}
