@@ -1,7 +1,5 @@
 package io.lhstore.transport;
 
-import com.google.protobuf.DiscardUnknownFieldsParser;
-import com.google.protobuf.Parser;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Frame;
 import io.netty.buffer.ByteBuf;
@@ -18,7 +16,6 @@ import java.util.List;
  */
 public final class FrameDecoder extends ByteToMessageDecoder {
     private static final int TLS_HEADER_BYTES = 5;
-    private static final Parser<Frame> PARSER = DiscardUnknownFieldsParser.wrap(Frame.parser());
 
     private boolean greeted;
     private boolean failed;
@@ -75,7 +72,7 @@ public final class FrameDecoder extends ByteToMessageDecoder {
             if (!PartCount.isWithinLimit(bytes, length)) {
                 throw fail("a frame has more than " + PartCount.LIMIT + " parts");
             }
-            out.add(PARSER.parseFrom(bytes, 0, length));
+            out.add(Frame.parser().parseFrom(bytes, 0, length));
         } catch (IOException e) {
             throw fail("a frame is malformed: " + e.getMessage());
         }

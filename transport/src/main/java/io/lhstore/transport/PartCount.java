@@ -32,7 +32,11 @@ final class PartCount {
                 int outer = in.pushLimit(in.readRawVarint32());
                 parts += 1 + count(in, field.getMessageType());
                 in.popLimit(outer);
+            } else if (WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_START_GROUP) {
+                throw new IOException("it holds a group, which no version sends");
             } else {
+                // A field of a newer version is kept, so that it can be forwarded.
+                parts += field == null ? 1 : 0;
                 in.skipField(tag);
             }
         }

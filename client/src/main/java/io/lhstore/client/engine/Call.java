@@ -1,6 +1,7 @@
 package io.lhstore.client.engine;
 
 import io.lhstore.client.StoreException;
+import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.function.Consumer;
@@ -39,14 +40,12 @@ final class Call {
     }
 
     boolean isKeyed() {
-        return addressee == null && !request.getKey().isEmpty();
+        return addressee == null && Operation.of(request).target() == Operation.Target.BUCKET;
     }
 
     /** Whether it ends a transaction, or confirms that one has ended. A store that closes waits for these. */
     boolean isFinishing() {
-        return request.hasCommit()
-                || request.hasRollback()
-                || request.getOperationCase() == Request.OperationCase.OPERATION_NOT_SET;
+        return Operation.of(request).stage() == Operation.Stage.FINISH;
     }
 
     /** A page that a node could not read in time would take as long again, for ever. Any page is a valid answer. */

@@ -1,5 +1,6 @@
 package io.lhstore.server.net;
 
+import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import java.security.cert.X509Certificate;
@@ -34,13 +35,14 @@ public enum Role {
         Frame plain = Frame.newBuilder()
                 .setCluster(frame.getCluster())
                 .addAllRequests(frame.getRequestsList())
+                .setUnknownFields(frame.getUnknownFields())
                 .build();
         return plain.getSerializedSize() == frame.getSerializedSize()
                 && frame.getRequestsList().stream().allMatch(request -> request.getForwards() == 0);
     }
 
     boolean mayAsk(Request request) {
-        return this != CLIENT || !request.hasAdmin();
+        return this != CLIENT || Operation.of(request).access() == Operation.Access.CLIENT;
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.LogEntry;
 import io.lhstore.protocol.wire.RaftMessage;
@@ -15,6 +16,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.ByteArrayOutputStream;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Combinators;
@@ -70,6 +72,23 @@ class WireDecoderTest {
         assertThat(WireDecoderFuzzer.decode(
                         encode(List.of(Frame.newBuilder().addRaft(nested).build())), 1 << 20))
                 .isEmpty();
+    }
+
+    @Example
+    void fieldsOfANewerVersionAreKeptButCounted() {
+        assertThat(WireDecoderFuzzer.decode(encode(withUnknownFields(3)), 50)).isEqualTo(withUnknownFields(3));
+        assertThat(WireDecoderFuzzer.decode(encode(withUnknownFields(2_000_000)), 1 << 20))
+                .isEmpty();
+    }
+
+    private static List<Frame> withUnknownFields(int count) {
+        UnknownFieldSet.Field.Builder field = UnknownFieldSet.Field.newBuilder();
+        IntStream.range(0, count).forEach(field::addVarint);
+        Request.Builder request = Request.newBuilder()
+                .setUnknownFields(UnknownFieldSet.newBuilder()
+                        .addField(999, field.build())
+                        .build());
+        return List.of(Frame.newBuilder().addRequests(request).build());
     }
 
     @Example

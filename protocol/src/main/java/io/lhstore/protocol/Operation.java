@@ -1,0 +1,139 @@
+package io.lhstore.protocol;
+
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.RequestOrBuilder;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The table of all that a request can ask for, which nodes and clients share. A new operation takes a field in the
+ * schema, a line here, and a case in the service of its target.
+ */
+public enum Operation {
+    GET(Target.BUCKET, Stage.READ, Access.CLIENT, 1, Validation::keyed),
+    SCAN(Target.BUCKET, Stage.READ, Access.CLIENT, 1, Validation::scan),
+    TURN(Target.BUCKET, Stage.READ, Access.CLIENT, 1, Validation::keyed),
+    PREWRITE(Target.BUCKET, Stage.LOCK, Access.CLIENT, 1, Validation::prewrite),
+    COMMIT(Target.BUCKET, Stage.FINISH, Access.CLIENT, 1, Validation::commit),
+    ROLLBACK(Target.BUCKET, Stage.FINISH, Access.CLIENT, 1, Validation::keyed),
+    CHECK(Target.BUCKET, Stage.OTHER, Access.CLIENT, 1, Validation::keyed),
+    RENEW(Target.BUCKET, Stage.OTHER, Access.CLIENT, 1, Validation::keyed),
+
+    TIMESTAMPS(Target.ORACLE, Stage.OTHER, Access.CLIENT, 1, Validation::timestamps),
+    ADVANCE_ORACLE(Target.ORACLE, Stage.OTHER, Access.ADMIN, 1, Validation::advanceOracle),
+
+    DRAIN(Target.CONTROL, Stage.OTHER, Access.ADMIN, 1, Validation::none),
+    UNDRAIN(Target.CONTROL, Stage.OTHER, Access.ADMIN, 1, Validation::none),
+    REMOVE(Target.CONTROL, Stage.OTHER, Access.ADMIN, 1, Validation::none),
+
+    /** Its answer confirms all that went before it on the connection. */
+    PING(Target.NODE, Stage.FINISH, Access.CLIENT, 1, Validation::none),
+    FETCH_TABLE(Target.NODE, Stage.OTHER, Access.CLIENT, 1, Validation::none),
+    INSPECT(Target.NODE, Stage.OTHER, Access.CLIENT, 1, Validation::none),
+    INIT(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::none),
+    TRUST(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::none),
+
+    /** From a newer release. */
+    UNKNOWN(Target.NODE, Stage.OTHER, Access.CLIENT, 1, Validation::none);
+
+    /** Who serves it. */
+    public enum Target {
+        /** The leader of the key's bucket. */
+        BUCKET,
+        /** The oracle's leader. */
+        ORACLE,
+        /** The control group's leader. */
+        CONTROL,
+        /** The node that a client asks. It is never forwarded. */
+        NODE
+    }
+
+    /** Its part in a transaction. An overloaded node sheds reads first, then locks, and the rest last. */
+    public enum Stage {
+        /** May wait for a lock. */
+        READ,
+        LOCK,
+        /** Ends a transaction, so a client that closes waits for it. */
+        FINISH,
+        OTHER
+    }
+
+    /** The certificate that it takes, under TLS. */
+    public enum Access {
+        CLIENT,
+        ADMIN
+    }
+
+    private final Target target;
+    private final Stage stage;
+    private final Access access;
+    private final int featureLevel;
+
+    @SuppressWarnings("ImmutableEnumChecker") // Static methods only.
+    private final Function<RequestOrBuilder, @Nullable String> validation;
+
+    Operation(
+            Target target,
+            Stage stage,
+            Access access,
+            int featureLevel,
+            Function<RequestOrBuilder, @Nullable String> validation) {
+        this.target = target;
+        this.stage = stage;
+        this.access = access;
+        this.featureLevel = featureLevel;
+        this.validation = validation;
+    }
+
+    public static Operation of(RequestOrBuilder request) {
+        return switch (request.getOperationCase()) {
+            case GET -> GET;
+            case SCAN -> SCAN;
+            case PREWRITE -> PREWRITE;
+            case COMMIT -> COMMIT;
+            case ROLLBACK -> ROLLBACK;
+            case CHECK -> CHECK;
+            case RENEW -> RENEW;
+            case TURN -> TURN;
+            case TIMESTAMPS -> TIMESTAMPS;
+            case FETCH_TABLE -> FETCH_TABLE;
+            case INSPECT -> INSPECT;
+            case ADMIN -> of(request.getAdmin());
+            case OPERATION_NOT_SET -> request.getUnknownFields().isEmpty() ? PING : UNKNOWN;
+        };
+    }
+
+    private static Operation of(AdminRequest admin) {
+        return switch (admin.getActionCase()) {
+            case INIT -> INIT;
+            case DRAIN -> DRAIN;
+            case UNDRAIN -> UNDRAIN;
+            case REMOVE -> REMOVE;
+            case TRUST -> TRUST;
+            case ADVANCE_ORACLE -> ADVANCE_ORACLE;
+            case ACTION_NOT_SET -> UNKNOWN;
+        };
+    }
+
+    public Target target() {
+        return target;
+    }
+
+    public Stage stage() {
+        return stage;
+    }
+
+    public Access access() {
+        return access;
+    }
+
+    /** The {@link FeatureLevel} from which a cluster takes it. */
+    public int featureLevel() {
+        return featureLevel;
+    }
+
+    /** What is wrong with a client's request for this operation, or null. */
+    public @Nullable String problem(RequestOrBuilder request) {
+        return validation.apply(request);
+    }
+}

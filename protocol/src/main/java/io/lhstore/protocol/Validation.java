@@ -1,0 +1,64 @@
+package io.lhstore.protocol;
+
+import io.lhstore.protocol.wire.RequestOrBuilder;
+import org.jspecify.annotations.Nullable;
+
+/** The checks of each {@link Operation}. Each says what is wrong with a request, or returns null. */
+final class Validation {
+    /** Leaves the oracle a century of room. */
+    private static final long LARGEST_TIMESTAMP = 1L << 62;
+
+    private static final String MALFORMED_KEY =
+            "the key is malformed, or its row or column is over " + Limits.ROW_BYTES + " bytes";
+
+    private Validation() {}
+
+    static @Nullable String none(RequestOrBuilder request) {
+        return null;
+    }
+
+    static @Nullable String keyed(RequestOrBuilder request) {
+        return Keys.isValid(request.getKey()) ? header(request) : MALFORMED_KEY;
+    }
+
+    static @Nullable String scan(RequestOrBuilder request) {
+        return request.getKey().size() >= Keys.POSITION_BYTES ? header(request) : MALFORMED_KEY;
+    }
+
+    static @Nullable String prewrite(RequestOrBuilder request) {
+        if (!Keys.isValid(request.getPrewrite().getPrimary())) {
+            return "the primary key is malformed";
+        }
+        if (request.getPrewrite().getValue().size() > Limits.STORED_VALUE_BYTES) {
+            return "the value is over " + Limits.VALUE_BYTES + " bytes";
+        }
+        return keyed(request);
+    }
+
+    static @Nullable String commit(RequestOrBuilder request) {
+        long commit = request.getCommit().getCommit();
+        return isTimestamp(commit) && commit > request.getTimestamp()
+                ? keyed(request)
+                : "the commit timestamp must be above the start";
+    }
+
+    static @Nullable String timestamps(RequestOrBuilder request) {
+        return Integer.compareUnsigned(request.getTimestamps().getCount(), Limits.TIMESTAMP_BATCH) > 0
+                ? "at most " + Limits.TIMESTAMP_BATCH + " timestamps in one request"
+                : null;
+    }
+
+    static @Nullable String advanceOracle(RequestOrBuilder request) {
+        return isTimestamp(request.getAdmin().getAdvanceOracle()) ? null : "not a timestamp";
+    }
+
+    private static @Nullable String header(RequestOrBuilder request) {
+        return isTimestamp(request.getTimestamp()) && request.getBucket() >= 0 && request.getForwards() >= 0
+                ? null
+                : "the timestamp, bucket or forward count is out of range";
+    }
+
+    private static boolean isTimestamp(long timestamp) {
+        return timestamp > 0 && timestamp < LARGEST_TIMESTAMP;
+    }
+}
