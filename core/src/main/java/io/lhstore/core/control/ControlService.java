@@ -5,8 +5,10 @@ import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.Holdup;
 import io.lhstore.protocol.wire.Report;
 import io.lhstore.protocol.wire.Table;
+import java.util.List;
 
 /** Runs a {@link Controller} for one tenure, and replicates its changes one at a time. */
 public final class ControlService implements Service {
@@ -37,6 +39,14 @@ public final class ControlService implements Service {
 
     public long oldestView() {
         return controller.oldestView();
+    }
+
+    public boolean isOracleSilent() {
+        return controller.isOracleSilent();
+    }
+
+    public List<Holdup> holdups() {
+        return controller.holdups();
     }
 
     public void onReport(Report report) {

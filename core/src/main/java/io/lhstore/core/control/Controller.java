@@ -3,9 +3,11 @@ package io.lhstore.core.control;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.FeatureLevel;
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.GroupFact;
+import io.lhstore.protocol.wire.Holdup;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Report;
 import io.lhstore.protocol.wire.Response;
@@ -20,6 +22,9 @@ public final class Controller {
     private static final int BUCKETS_INDEXED_PER_TICK = 32_768;
     /** A pass looks at every node, so passes are rarer in a large cluster: this much time apart for each node. */
     private static final double PASS_MILLIS_PER_NODE = 0.1;
+
+    /** The oracle's leader says so at least once in this many reports. */
+    private static final int ORACLE_REPORTS = 30;
 
     private final Layout layout;
     private final Settings settings;
@@ -38,6 +43,8 @@ public final class Controller {
     private final Retirement retirement;
     private final BulkLoadDetector bulkLoad = new BulkLoadDetector();
 
+    private final Holdups holdups;
+    private long oracleHeardAt;
     private long lastCallMillis;
     private long now;
     private long nextPass;
@@ -62,6 +69,7 @@ public final class Controller {
         balancer = new Balancer(plan, ring, placer, splitter, tolerance);
         leaderBalancer = new LeaderBalancer(plan, ring, placer, splitter, tolerance);
         retirement = new Retirement(plan, roster);
+        holdups = new Holdups(plan, roster, splitter, safePoint, settings);
         plan.index(BUCKETS_INDEXED_PER_TICK);
     }
 
@@ -72,6 +80,9 @@ public final class Controller {
         if (!tooOld && roster.hear(report, now)) {
             safePoint.hearCollectable(report.getCollectable());
             for (GroupFact fact : report.getGroupsList()) {
+                if (fact.getGroup() == Groups.ORACLE) {
+                    oracleHeardAt = now;
+                }
                 // A leader that has been deposed, and doesn't know yet, may hear of nodes that joined since.
                 if (fact.getConfiguration().getVotersList().stream().allMatch(voter -> roster.find(voter) != null)) {
                     facts.hear(fact, report.getMember().getId());
@@ -83,6 +94,14 @@ public final class Controller {
     /** No live node routes, or has a forwarded request in flight, under an older table than this. */
     public long oldestView() {
         return Math.min(roster.oldestView(), layout.version());
+    }
+
+    public boolean isOracleSilent() {
+        return now - oracleHeardAt > ORACLE_REPORTS * settings.get(Setting.REPORT_MILLIS);
+    }
+
+    public List<Holdup> holdups() {
+        return holdups.all();
     }
 
     /** Drain, undrain and remove. OK means that a coming change will show it, unless this leader is deposed first. */
@@ -107,6 +126,9 @@ public final class Controller {
         nextPass = now + passMillis;
         plan.begin(now);
         roster.review(now);
+        if (layout.featureLevel() >= 2) {
+            roster.publishImpairments();
+        }
         if (ring.review(roster.all()) || roster.hasChanges()) {
             domainRepair.survey();
         }
@@ -118,6 +140,7 @@ public final class Controller {
             place();
         }
         safePoint.advance(plan.bucketCount(), now);
+        holdups.review(isOracleSilent());
         return delta();
     }
 

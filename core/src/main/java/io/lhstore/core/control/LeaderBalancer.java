@@ -51,7 +51,7 @@ final class LeaderBalancer {
     }
 
     private boolean under(NodeLoad host) {
-        return host.live && Math.min(host.leaders / meanCount, host.leaderShare / meanShare) < 1 - tolerance;
+        return host.fit() && Math.min(host.leaders / meanCount, host.leaderShare / meanShare) < 1 - tolerance;
     }
 
     private boolean handOver(NodeLoad giver) {
@@ -64,7 +64,7 @@ final class LeaderBalancer {
             List<NodeLoad> holders = plan.hosts(placement);
             for (NodeLoad taker : holders) {
                 double gain = gain(giver, taker, placement);
-                if (gain > bestGain && (over(giver) || under(taker)) && NodeLoad.allStaying(holders)) {
+                if (gain > bestGain && taker.fit() && (over(giver) || under(taker)) && NodeLoad.allStaying(holders)) {
                     // As a target: routing to the taker before it leads would cost a forward there and one back.
                     best = placement.toBuilder()
                             .addTarget(taker.id)

@@ -1,12 +1,17 @@
 package io.lhstore.core.control;
 
+import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** A member as the controller sees it: what it last reported, and its load once every ordered move has finished. */
 final class NodeLoad {
+    static final Comparator<NodeLoad> FITTEST_FIRST =
+            Comparator.comparing((NodeLoad host) -> !host.live).thenComparing(host -> !host.fit());
+
     final int id;
     Member member;
 
@@ -16,7 +21,11 @@ final class NodeLoad {
     /** 0 until it has reported to this controller, which holds the two-forward fence shut. */
     long oldestView;
 
-    boolean diskFull;
+    /** When it was last heard from with a disk that could take writes. */
+    long soundAt;
+
+    Impairment impairment;
+    boolean diskTight;
     /** A move to it got stuck, so it is not tried again before this time. */
     long shunnedUntil;
 
@@ -37,6 +46,7 @@ final class NodeLoad {
     NodeLoad(Member member) {
         this.id = member.getId();
         this.member = member;
+        impairment = member.getImpairment();
     }
 
     void shun(long until) {
@@ -44,8 +54,13 @@ final class NodeLoad {
         shunnedUntil = until;
     }
 
+    /** Whether it should lead anything. */
+    boolean fit() {
+        return live && impairment == Impairment.UNIMPAIRED;
+    }
+
     boolean welcoming() {
-        return live && !diskFull && !shunned;
+        return fit() && !shunned;
     }
 
     boolean removed() {
@@ -63,7 +78,7 @@ final class NodeLoad {
     }
 
     boolean takesBuckets() {
-        return keepsBuckets() && live && !diskFull;
+        return keepsBuckets() && fit() && !diskTight;
     }
 
     boolean sharesMachine(NodeLoad other) {

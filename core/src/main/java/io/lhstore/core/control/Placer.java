@@ -3,7 +3,6 @@ package io.lhstore.core.control;
 import io.lhstore.protocol.wire.Placement;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -114,10 +113,8 @@ final class Placer {
     /** Orders a move. The leader stays if it can, as every handover costs a stall and a forward for each client. */
     void move(Placement placement, List<NodeLoad> hosts) {
         NodeLoad leader = plan.hosts(placement).getFirst();
-        if (!leader.live || !hosts.contains(leader)) {
-            leader = Collections.min(
-                    hosts,
-                    Comparator.comparing((NodeLoad host) -> !host.live).thenComparingDouble(host -> host.leaderShare));
+        if (!leader.fit() || !hosts.contains(leader)) {
+            leader = Collections.min(hosts, NodeLoad.FITTEST_FIRST.thenComparingDouble(host -> host.leaderShare));
         }
         List<NodeLoad> target = NodeLoad.without(hosts, leader);
         target.addFirst(leader);

@@ -8,6 +8,7 @@ import io.lhstore.protocol.wire.Placement;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -212,7 +213,7 @@ final class Plan {
     }
 
     static NodeLoad sender(List<NodeLoad> holders) {
-        return holders.stream().filter(host -> host.live).findFirst().orElse(holders.getFirst());
+        return Collections.min(holders, NodeLoad.FITTEST_FIRST);
     }
 
     private void weigh(Placement placement, List<NodeLoad> hosts, int sign) {

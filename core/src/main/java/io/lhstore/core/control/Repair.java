@@ -4,6 +4,7 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.wire.Placement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -94,7 +95,8 @@ final class Repair {
                 host -> move.newcomers().contains(host) ? host.takesBuckets() && !overdue : host.keepsBuckets();
         // A drain waits for the move to end: a second change of home without the fence could cost a third forward.
         Predicate<NodeLoad> mayFinish = sound.or(host -> host.live && host.retired());
-        if (!overdue && target.getFirst().live && target.stream().allMatch(mayFinish)) {
+        boolean misled = !Collections.min(target, NodeLoad.FITTEST_FIRST).equals(target.getFirst());
+        if (!overdue && target.getFirst().live && !misled && target.stream().allMatch(mayFinish)) {
             return;
         }
         if (overdue && NodeLoad.majorityLive(roster.get(placement.getReplicasList()))) {
@@ -120,15 +122,19 @@ final class Repair {
                     NodeLoad.ids(target),
                     NodeLoad.ids(next));
             placer.move(placement, next);
-        } else if (overdue || !target.getFirst().live) {
+        } else if (overdue || misled) {
             // What may be missing is the handover.
             NodeLoad first = target.getFirst();
-            target.stream().skip(1).filter(host -> host.live).findFirst().ifPresent(leader -> {
-                List<NodeLoad> reordered = NodeLoad.without(NodeLoad.without(target, leader), first);
-                reordered.addFirst(leader);
-                reordered.addLast(first);
-                plan.move(placement, reordered);
-            });
+            target.stream()
+                    .skip(1)
+                    .filter(host -> host.live)
+                    .min(NodeLoad.FITTEST_FIRST)
+                    .ifPresent(leader -> {
+                        List<NodeLoad> reordered = NodeLoad.without(NodeLoad.without(target, leader), first);
+                        reordered.addFirst(leader);
+                        reordered.addLast(first);
+                        plan.move(placement, reordered);
+                    });
         }
     }
 }

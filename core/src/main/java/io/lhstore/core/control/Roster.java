@@ -3,6 +3,7 @@ package io.lhstore.core.control;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.FeatureLevel;
+import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Report;
 import java.util.ArrayList;
@@ -32,8 +33,11 @@ final class Roster {
         downMillis = settings.get(Setting.DOWN_MILLIS);
         repairMillis = settings.get(Setting.REPAIR_MILLIS);
         for (Member member : members) {
-            long silence = member.getState() == Member.State.DOWN ? downMillis : 0;
-            add(member).heardAt = -(member.getLost() ? downMillis + repairMillis : silence);
+            boolean lostInSilence = member.getLost() && member.getImpairment() == Impairment.UNIMPAIRED;
+            long silence = member.getState() == Member.State.DOWN || lostInSilence ? downMillis : 0;
+            NodeLoad host = add(member);
+            host.heardAt = -silence;
+            host.soundAt = -(member.getLost() ? downMillis + repairMillis : silence);
         }
         review(0);
     }
@@ -76,6 +80,7 @@ final class Roster {
         if (host == null && sender.getId() == 0 && !sender.getAddress().isEmpty()) {
             host = add(sender.toBuilder().setId(hosts.size() + 1).clearState().build());
             host.heardAt = now;
+            host.soundAt = now;
             edit(host, host.member);
         }
         if (host == null || host.id != sender.getId()) {
@@ -83,7 +88,11 @@ final class Roster {
         }
         host.heardAt = now;
         host.oldestView = report.getOldestView();
-        host.diskFull = report.getDiskFull();
+        host.diskTight = report.getVitals().getDiskTight();
+        host.impairment = impairment(report);
+        if (host.impairment == Impairment.UNIMPAIRED) {
+            host.soundAt = now;
+        }
         Member described = host.member.toBuilder()
                 .setMachine(sender.getMachine())
                 .setZone(sender.getZone())
@@ -97,13 +106,31 @@ final class Roster {
         return true;
     }
 
+    private static Impairment impairment(Report report) {
+        if (report.getDiskFull()) {
+            return Impairment.DISK_FULL;
+        }
+        return report.getVitals().getDiskStuck() ? Impairment.DISK_STUCK : Impairment.UNIMPAIRED;
+    }
+
+    /** Nodes below feature level 2 would not follow these, and would hand groups back. */
+    void publishImpairments() {
+        for (NodeLoad host : hosts) {
+            if (host.impairment != host.member.getImpairment() && !host.removed()) {
+                edit(
+                        host,
+                        host.member.toBuilder().setImpairment(host.impairment).build());
+            }
+        }
+    }
+
     void review(long now) {
         oldestView = Long.MAX_VALUE;
         for (NodeLoad host : hosts) {
             long silence = now - host.heardAt;
             host.live = silence < downMillis && !host.removed();
             host.shunned = now < host.shunnedUntil;
-            boolean lost = silence >= downMillis + repairMillis;
+            boolean lost = now - host.soundAt >= downMillis + repairMillis;
             if (lost != host.member.getLost() && !host.removed()) {
                 edit(host, host.member.toBuilder().setLost(lost).build());
             }
@@ -148,13 +175,15 @@ final class Roster {
     }
 
     private void edit(NodeLoad host, Member member) {
-        LOG.info(
-                "Node {} at {} is {}",
-                host.id,
-                member.getAddress(),
-                member.getLost() && member.getState() == Member.State.DOWN ? "LOST" : member.getState());
+        LOG.info("Node {} at {} is {}", host.id, member.getAddress(), describe(member));
         host.member = member;
         changed.put(host.id, member);
+    }
+
+    private static String describe(Member member) {
+        return member.getState()
+                + (member.getImpairment() == Impairment.UNIMPAIRED ? "" : ", " + member.getImpairment())
+                + (member.getLost() ? ", and its replicas are rebuilt elsewhere" : "");
     }
 
     boolean hasChanges() {

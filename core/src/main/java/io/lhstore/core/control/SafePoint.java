@@ -67,6 +67,15 @@ final class SafePoint {
         }
     }
 
+    /** The first bucket from this one on that is not known to be clean at the fence. */
+    int nextUnclean(int bucket) {
+        return clean.nextClearBit(bucket);
+    }
+
+    long collectable() {
+        return collectable;
+    }
+
     long fence() {
         return fence;
     }

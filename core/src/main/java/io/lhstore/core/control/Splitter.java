@@ -44,6 +44,11 @@ final class Splitter {
         }
     }
 
+    /** The size that the file should have. */
+    int wanted() {
+        return wanted;
+    }
+
     /** Whether the balancers may touch the bucket. One that is due to split must not hold up those behind it. */
     boolean leavesAlone(Placement placement) {
         return plan.settled(placement) && Lh.child(placement.getGroup(), placement.getLevel()) >= wanted;

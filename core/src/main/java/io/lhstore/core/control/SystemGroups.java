@@ -95,11 +95,11 @@ final class SystemGroups {
             chosen = choose(roster.all(), List.of(), current);
         }
         boolean same = chosen.size() == current.size() && current.containsAll(chosen);
-        if ((same && (!moving || current.getFirst().live)) || chosen.size() < Math.min(SMALL, current.size())) {
+        if ((same && (!moving || current.getFirst().fit())) || chosen.size() < Math.min(SMALL, current.size())) {
             return;
         }
         NodeLoad otherLeader = plan.hosts(plan.get(otherGroup)).getFirst();
-        chosen.sort(Comparator.comparing((NodeLoad host) -> !host.live)
+        chosen.sort(NodeLoad.FITTEST_FIRST
                 .thenComparing(host -> !host.equals(current.getFirst()))
                 .thenComparing(host -> host.equals(otherLeader)));
         if (!chosen.equals(current)) {
