@@ -44,6 +44,7 @@ public final class Compare implements Callable<Integer> {
     enum Contender {
         lhstore,
         postgres,
+        pgbouncer,
         etcd
     }
 
@@ -54,7 +55,7 @@ public final class Compare implements Callable<Integer> {
     }
 
     @Option(names = "--systems", split = ",", description = "Of ${COMPLETION-CANDIDATES}.")
-    private List<Contender> systems = List.of(Contender.values());
+    private List<Contender> systems = List.of(Contender.lhstore, Contender.postgres, Contender.etcd);
 
     @Option(names = "--workloads", split = ",", description = "Of ${COMPLETION-CANDIDATES}.")
     private List<Job> jobs = List.of(Job.crawl);
@@ -87,7 +88,7 @@ public final class Compare implements Callable<Integer> {
     @Option(names = "--nodes", description = "lhstore's nodes.")
     private int nodes = 5;
 
-    @Option(names = "--clients", description = "lhstore's clients.")
+    @Option(names = "--clients", description = "Separate clients of lhstore and of pgbouncer.")
     private int clients = 2;
 
     @Option(names = "--lhstore-option", description = "An argument for `cluster up`. May be repeated.")
@@ -149,8 +150,8 @@ public final class Compare implements Callable<Integer> {
                 new Testbed(Files.createTempDirectory(scratch.toAbsolutePath(), "lhstore-compare"), serverCores, port);
         Deployment deployment = switch (system) {
             case lhstore -> new Lhstore(host, launcher.toAbsolutePath(), nodes, clients, lhstoreOptions);
-            case postgres ->
-                new Postgres(host, programs, postgresConnections.orElse(bestConnections(job)), postgresOptions);
+            case postgres, pgbouncer ->
+                new Postgres(host, programs, system == Contender.postgres ? 1 : clients, postgresConnections.orElse(bestConnections(job)), postgresOptions);
             case etcd -> new Etcd(host, programs, etcdOptions);
         };
         Runnable cleanUp = () -> {

@@ -11,7 +11,7 @@ import java.util.Locale;
 
 /** Latency against load: every open-loop run as CSV, whole and by the second, and each workload's first round as an SVG plot. */
 final class Curves {
-    private static final String[] COLORS = {"#0072b2", "#d55e00", "#009e73"};
+    private static final String[] COLORS = {"#0072b2", "#d55e00", "#cc79a7", "#009e73"};
     private static final int LEFT = 64;
     private static final int RIGHT = 680;
     private static final int TOP = 44;
@@ -122,7 +122,7 @@ final class Curves {
 
     private void series(Turn turn, double fullRate) {
         int index = List.of(Compare.Contender.values()).indexOf(turn.system());
-        add("<text x='%d' y='24' fill='%s'>%s</text>", 440 + 85 * index, COLORS[index], turn.system());
+        add("<text x='%d' y='24' fill='%s'>%s</text>", 360 + 85 * index, COLORS[index], turn.system());
         add("<polyline fill='none' stroke='%s' stroke-width='2' points='", COLORS[index]);
         turn.curve().stream()
                 .sorted(Comparator.comparingDouble(RateSearch.Trial::offered))

@@ -23,37 +23,23 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Each transaction is one prepared statement, and so one round trip, on a fixed pool of connections. */
+/** Each transaction is one prepared statement, and so one round trip, on a connection from its client's pool. */
 final class PostgresTarget implements Target, AutoCloseable {
     private static final String SERIALIZATION_FAILURE = "40001";
 
-    private interface Work<T> {
-        T on(Connection connection) throws SQLException;
-    }
+    private final List<ConnectionPool> clients;
 
-    /** A stack, so that a light load stays on a few warm backends. */
-    private final Deque<Connection> idle = new ConcurrentLinkedDeque<>();
-
-    /** First come, first served: a pool that lets newcomers overtake would lengthen PostgreSQL's tail. */
-    private final Semaphore turns;
-
-    PostgresTarget(String url, int connections) {
-        turns = new Semaphore(connections, true);
-        try {
-            for (int i = 0; i < connections; i++) {
-                idle.add(DriverManager.getConnection(url));
-            }
-        } catch (SQLException e) {
-            throw new IllegalStateException(e);
-        }
+    PostgresTarget(String url, int clientCount, int connectionsEach) {
+        clients = Stream.generate(() -> new ConnectionPool(url, connectionsEach)).limit(clientCount).toList();
     }
 
     @Override
     public void commit(long client, Visit visit) {
         List<Key> reads = visit.reads();
-        visit.observe(withConnection(connection -> {
+        visit.observe(pool(client).run(connection -> {
             try (PreparedStatement call = connection.prepareStatement("select * from visit(?,?,?,?,?,?,?,?,?,?,?)")) {
                 bind(call, visit);
                 while (true) {
@@ -81,12 +67,12 @@ final class PostgresTarget implements Target, AutoCloseable {
         String sql = tables.keySet().stream()
                 .map(table -> "select k, version, body from " + table + " where k = any(?)")
                 .collect(Collectors.joining(" union all "));
-        return query(sql, tables.values().stream().map(PostgresTarget::flatten).toArray());
+        return query(client, sql, tables.values().stream().map(PostgresTarget::flatten).toArray());
     }
 
     @Override
     public Map<Key, byte[]> listLinks(long client, Key page) {
-        return query(
+        return query(client,
                 "select k, version, body from links where k >= ? and k < ?",
                 FlatKeys.linksStart(page),
                 FlatKeys.linksEnd(page));
@@ -98,7 +84,7 @@ final class PostgresTarget implements Target, AutoCloseable {
         String sql = tables.keySet().stream()
                 .map(table -> "insert into " + table + " select unnest(?::bytea[]), 0, unnest(?::bytea[])")
                 .collect(Collectors.joining(";"));
-        withConnection(connection -> {
+        pool(client).run(connection -> {
             try (PreparedStatement insert = connection.prepareStatement(sql)) {
                 int parameter = 0;
                 for (List<Key> keys : tables.values()) {
@@ -116,7 +102,7 @@ final class PostgresTarget implements Target, AutoCloseable {
     }
 
     void execute(String sql) {
-        withConnection(connection -> {
+        pool(0).run(connection -> {
             try (Statement statement = connection.createStatement()) {
                 return statement.execute(sql);
             }
@@ -125,13 +111,7 @@ final class PostgresTarget implements Target, AutoCloseable {
 
     @Override
     public void close() {
-        try {
-            for (Connection connection : idle) {
-                connection.close();
-            }
-        } catch (SQLException e) {
-            throw new IllegalStateException(e);
-        }
+        clients.forEach(ConnectionPool::close);
     }
 
     private static void bind(PreparedStatement call, Visit visit) throws SQLException {
@@ -150,8 +130,8 @@ final class PostgresTarget implements Target, AutoCloseable {
                 drafts.size() > 1 + Dataset.LINKS ? body(drafts.getLast().getValue()) : null);
     }
 
-    private Map<Key, byte[]> query(String sql, Object... parameters) {
-        return withConnection(connection -> {
+    private Map<Key, byte[]> query(long client, String sql, Object... parameters) {
+        return pool(client).run(connection -> {
             try (PreparedStatement select = connection.prepareStatement(sql)) {
                 for (int i = 0; i < parameters.length; i++) {
                     select.setObject(i + 1, parameters[i]);
@@ -167,17 +147,8 @@ final class PostgresTarget implements Target, AutoCloseable {
         });
     }
 
-    private <T> T withConnection(Work<T> work) {
-        turns.acquireUninterruptibly();
-        Connection connection = idle.pop();
-        try {
-            return work.on(connection);
-        } catch (SQLException e) {
-            throw new IllegalStateException(e);
-        } finally {
-            idle.push(connection);
-            turns.release();
-        }
+    private ConnectionPool pool(long client) {
+        return clients.get((int) (client % clients.size()));
     }
 
     private static Map<String, List<Key>> byTable(Collection<Key> keys) {
