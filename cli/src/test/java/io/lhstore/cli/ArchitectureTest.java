@@ -2,6 +2,7 @@ package io.lhstore.cli;
 
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -10,6 +11,9 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
+import io.lhstore.client.Store;
 import java.util.Arrays;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -78,6 +82,23 @@ class ArchitectureTest {
     }
 
     @Test
+    void packagesFormNoCycle() {
+        slices().assignedFrom(new Packages()).should().beFreeOfCycles().check(PROGRAM);
+    }
+
+    /** The fault drivers in {@code bench} and the demo use them as a user's own crash tests would. */
+    @Test
+    void onlyFaultDriversUseTheClientsTestHelpers() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("io.lhstore.client.testing", "io.lhstore.bench.chaos", "io.lhstore.cli.demo")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("io.lhstore.client.testing")
+                .check(PROGRAM);
+    }
+
+    @Test
     void simulatedCodeUsesNoClockThreadSocketOrFile() {
         staysInside(resideInAnyPackage(SIMULATED)).allowEmptyShould(true).check(PROGRAM);
     }
@@ -107,6 +128,26 @@ class ArchitectureTest {
         return Arrays.stream(modules.split(" "))
                 .map(module -> "io.lhstore." + module + "..")
                 .toArray(String[]::new);
+    }
+
+    /**
+     * A slice for each package. {@link Store} is a slice of its own, since it stands above the client's other packages
+     * while the keys and errors beside it stand below them.
+     */
+    private static final class Packages implements SliceAssignment {
+        @Override
+        public SliceIdentifier getIdentifierOf(JavaClass type) {
+            if (!type.getPackageName().startsWith("io.lhstore")) {
+                return SliceIdentifier.ignore();
+            }
+            boolean store = type.getName().split("\\$", 2)[0].equals(Store.class.getName());
+            return SliceIdentifier.of(store ? "Store" : type.getPackageName());
+        }
+
+        @Override
+        public String getDescription() {
+            return "packages";
+        }
     }
 
     static final class Offender {
