@@ -32,7 +32,7 @@ runs did not test that.
 
 ## Beside `9c76785`
 
-[The current ratios](../docs/performance.md#crawl) are 3.3 to 10.8. Before them, it ran first in each round of the search, with 15 s of warm-up against the new version's 90. So this
+[The current ratios](release-0.1/performance.md#crawl) are 3.3 to 10.8. Before them, it ran first in each round of the search, with 15 s of warm-up against the new version's 90. So this
 time the comparison leans towards the baseline, which never met its own clean-up.
 
 | round | a second, p99 within 50 ms | CPU a commit, µs | idle, ms | 512 at once: a second | `9c76785`'s ratio | its ratio, 512 at once |

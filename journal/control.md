@@ -61,7 +61,7 @@ few deltas are cached, since all nodes ask for the same one. The file is capped 
 table always fits one frame. Paging was not built: the cap is above the design target.
 
 A new leader takes the table in 32,768 buckets a tick, so that it does not stall its node's loop past an election
-time-out. The figures are in [docs/scale.md](../docs/scale.md).
+time-out. The figures are in [docs/scale.md](release-0.1/scale.md).
 
 ## Early splits
 

@@ -82,7 +82,7 @@ turns, and none for more than 50 ms. So the hottest score of `crawl` never sets 
 | turns alone | 719 ms | 900 ms | 6 ms | 8 ms |
 | with restraint | 191 ms | 407 ms | 30 ms | 57 ms |
 
-On five real nodes the first run gave 18,136 a second with a p99 of 139 ms; [the current figures](../docs/performance.md) are
+On five real nodes the first run gave 18,136 a second with a p99 of 139 ms; [the current figures](release-0.1/performance.md) are
 side by side with PostgreSQL. The price is in the table: bystanders in the same `Store` wait up to 50 ms. Under an open-loop
 overload of one row that buys nothing, since arrivals don't slow down. And it can't help 512 separate processes with one
 transaction each.

@@ -1,6 +1,6 @@
 # Scale: what grows with the cluster, and what stopped us
 
-The figures of today's product are in [docs/scale.md](../docs/scale.md). The first four sections are about 0.1.0, which reached
+The figures of today's product are in [docs/scale.md](release-0.1/scale.md). The first four sections are about 0.1.0, which reached
 140,600 commits a second on 43 machines at a p99 of 424 ms, and the rest about what was changed then.
 
 ## Nothing grows, but nothing batches

@@ -1,7 +1,7 @@
 # The speed of the crawl, step by step
 
 The goal was four times PostgreSQL's rate on 12 cores, about 160 µs of server CPU a commit. The result is in
-[docs/performance.md](../docs/performance.md). The steps here were timed on an otherwise idle 32-vCPU VM on a shared
+[docs/performance.md](release-0.1/performance.md). The steps here were timed on an otherwise idle 32-vCPU VM on a shared
 host, old and new alternately, with servers on 12 cores and 400,000 to 500,000 pages. The storage steps have
 [their own entry](storage-layout.md), and so have [threads](threads.md) and [hot rows](hot-rows.md).
 

@@ -6,7 +6,7 @@ Runs long enough for merges and clean-up had a p99 of 38 to 404 ms at 36,000 a s
 3 times PostgreSQL. [We had blamed the disk](speed.md#stalls-once-clean-up-runs), since the logs of four or five nodes were slow at once.
 
 The runs here had five nodes on 12 cores and 1,000,000 pages, on a 32-vCPU VM that ran nothing else of ours, unless they say otherwise. Its
-host was shared, and took freed memory back. [The results](../docs/performance.md) are from another VM.
+host was shared, and took freed memory back. [The results](release-0.1/performance.md) are from another VM.
 
 ## It was not the disk
 
@@ -146,7 +146,7 @@ counted only writes, and rose with every flush during a merge. On a large node i
 merges then took 1.5 cores for 65 s. A lower pace for all writes was rejected on paper: with values that don't compress, flushes would fall behind. Staggering the nodes
 would help only where they share a machine. A review found that the later rise left too little speed before RocksDB's own brake, so it is now steeper.
 
-With all three, [34,000 a second held](../docs/performance.md#for-two-minutes) where the host took under 40 s of CPU in a turn, and not where it took 71 or 757. In
+With all three, [34,000 a second held](release-0.1/performance.md#for-two-minutes) where the host took under 40 s of CPU in a turn, and not where it took 71 or 757. In
 the search that ended lowest, `vmstat` had 10 to 24% stolen through the failing trials. A transaction waits for about twenty turns of five loops, so it meets every pause of
 any of their cores, whereas PostgreSQL's other backends go on. That is reasoned; we did not take cores away on purpose.
 

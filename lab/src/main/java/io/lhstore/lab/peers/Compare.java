@@ -151,7 +151,12 @@ public final class Compare implements Callable<Integer> {
         Deployment deployment = switch (system) {
             case lhstore -> new Lhstore(host, launcher.toAbsolutePath(), nodes, clients, lhstoreOptions);
             case postgres, pgbouncer ->
-                new Postgres(host, programs, system == Contender.postgres ? 1 : clients, postgresConnections.orElse(bestConnections(job)), postgresOptions);
+                new Postgres(
+                        host,
+                        programs,
+                        system == Contender.postgres ? 1 : clients,
+                        postgresConnections.orElse(bestConnections(job)),
+                        postgresOptions);
             case etcd -> new Etcd(host, programs, etcdOptions);
         };
         Runnable cleanUp = () -> {

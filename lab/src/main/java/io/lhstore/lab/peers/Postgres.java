@@ -57,7 +57,9 @@ final class Postgres implements Deployment {
             host.run(command("pg_basebackup", "-NR", "--checkpoint=fast", "-d", primary, "-D", "s" + standby));
             serve(standby);
         }
-        target = clients == 1 ? new PostgresTarget(url, 1, connections) : new PostgresTarget(startBouncers(), clients, 1);
+        target = clients == 1
+                ? new PostgresTarget(url, 1, connections)
+                : new PostgresTarget(startBouncers(), clients, 1);
         target.execute(resource("schema.sql"));
         return target;
     }
@@ -83,7 +85,9 @@ final class Postgres implements Deployment {
 
     private String startBouncers() {
         append("users", "\"bench\" \"\"\n");
-        append("pgbouncer.ini", resource("pgbouncer.ini").formatted(host.port(0), host.port(3), connections / BOUNCERS, clients + 1));
+        append(
+                "pgbouncer.ini",
+                resource("pgbouncer.ini").formatted(host.port(0), host.port(3), connections / BOUNCERS, clients + 1));
         for (int i = 0; i < BOUNCERS; i++) {
             host.startServer(unprivileged("pgbouncer", "pgbouncer.ini"), Map.of());
         }
@@ -92,7 +96,8 @@ final class Postgres implements Deployment {
     }
 
     private String awaitUrl(int port, int prepareThreshold) {
-        String url = "jdbc:postgresql://127.0.0.1:%d/postgres?user=bench&prepareThreshold=%d".formatted(port, prepareThreshold);
+        String url = "jdbc:postgresql://127.0.0.1:%d/postgres?user=bench&prepareThreshold=%d"
+                .formatted(port, prepareThreshold);
         host.await(() -> {
             try (Connection connection = DriverManager.getConnection(url)) {
                 return connection.isValid(1);

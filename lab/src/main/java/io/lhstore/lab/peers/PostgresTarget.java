@@ -7,21 +7,16 @@ import io.lhstore.bench.workload.Visit;
 import io.lhstore.client.Key;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +28,9 @@ final class PostgresTarget implements Target, AutoCloseable {
     private final List<ConnectionPool> clients;
 
     PostgresTarget(String url, int clientCount, int connectionsEach) {
-        clients = Stream.generate(() -> new ConnectionPool(url, connectionsEach)).limit(clientCount).toList();
+        clients = Stream.generate(() -> new ConnectionPool(url, connectionsEach))
+                .limit(clientCount)
+                .toList();
     }
 
     @Override
@@ -67,12 +64,16 @@ final class PostgresTarget implements Target, AutoCloseable {
         String sql = tables.keySet().stream()
                 .map(table -> "select k, version, body from " + table + " where k = any(?)")
                 .collect(Collectors.joining(" union all "));
-        return query(client, sql, tables.values().stream().map(PostgresTarget::flatten).toArray());
+        return query(
+                client,
+                sql,
+                tables.values().stream().map(PostgresTarget::flatten).toArray());
     }
 
     @Override
     public Map<Key, byte[]> listLinks(long client, Key page) {
-        return query(client,
+        return query(
+                client,
                 "select k, version, body from links where k >= ? and k < ?",
                 FlatKeys.linksStart(page),
                 FlatKeys.linksEnd(page));

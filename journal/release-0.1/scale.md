@@ -1,5 +1,7 @@
 # Scale
 
+*The runs and targets of the first release, as they were published. Current figures are in [the manual](../../docs/performance.md).*
+
 lhstore is meant for 600 nodes, 2,000 workers and 150,000 transactions a second, with room for five times that. No check in
 any run on this page was wrong.
 
@@ -12,7 +14,7 @@ any run on this page was wrong.
 | 2,000,000 timestamps a second, batched | Met: 3,321,000, on one machine, with 0.1.0. |
 | 600,000 timestamp requests a second from 2,000 clients | Met narrowly with no fault: 604,000. **Missed** across ten failovers: 512,000 on average. |
 | Ten oracle failovers, each under 2 s | Met: 1.04 s at most. |
-| A node with 1,000 idle replicas uses under 5% of a core | Met once its code is compiled: see [monitoring](monitoring.md#a-small-nodes-footprint). |
+| A node with 1,000 idle replicas uses under 5% of a core | Met once its code is compiled: see [monitoring](../../docs/monitoring.md#a-small-nodes-footprint). |
 | The control group's work is bounded at 3,000 nodes and 800,000 buckets | Met, with modelled nodes. |
 
 **Hardware.** AMD EPYC virtual machines on shared hosts, with 4 cores unless stated and 4 GiB a core. Processors differ by up to
@@ -58,7 +60,7 @@ Give the generators a fixed heap, touched at the start, as here. One that grows 
 | 60303 | 1 ms | 150,484 | 29 ms | **49 ms** | 481 ms | 1.4 s | 342 ms |
 | 60505 | delayed to 3 ms | 150,477 | 53 ms | **75 ms** | 412 ms | 1.1 s | 168 ms |
 
-No transaction failed or was dropped. Each run made 119.5 million checks, including the [audit](benchmarks.md#workloads) of all
+No transaction failed or was dropped. Each run made 119.5 million checks, including the [audit](../../docs/benchmarks.md#workloads) of all
 commits across the generators. The loops of the storage nodes were 28 to 57% busy.
 
 ### What makes the tail
@@ -72,10 +74,10 @@ commits across the generators. The loops of the storage nodes were 28 to 57% bus
 No collection paused a node or a generator for more than 11 ms, no turn of a loop took over 50 ms, and one sync of a log did.
 
 So p99 holds only while the network's stalls touch under 1% of transactions. On hosts with a round trip of about 5 ms under load,
-[`aac34ff` missed the target](../journal/scale.md#the-same-code-on-two-networks), though on these hosts it is as fast as `cb22236`.
+[`aac34ff` missed the target](../scale.md#the-same-code-on-two-networks), though on these hosts it is as fast as `cb22236`.
 
 The hottest score is drawn 15 times a second, and a row commits once in a round of reads and writes. When rounds are slower than that,
-its queue outgrows the deadline, and transactions fail. A row that hot needs the [counter recipe](client.md).
+its queue outgrows the deadline, and transactions fail. A row that hot needs the [counter recipe](../../docs/client.md).
 
 On the slower hosts, 16 nodes with 8 cores carried 120,000 a second at a p99 of about 140 ms, with the slowest machines' loops over 90%
 busy. No size between 16 and 32 was tried.
@@ -115,7 +117,7 @@ is read by 3% of all transactions, which would explain that and the long tail.
 | time | event | outcome |
 |---|---|---|
 | 0 s | All clients wake about 880 splits stale, with no connection to most nodes | The full rate from the second second. While 1.2 million connections open, p99 is up to 3 s; it is under 200 ms after 9 s. |
-| throughout | About 850 more splits, while 300 transactions [hold 300 locks each](../journal/scale-held-locks.java), each in one bucket | 65 of their buckets split and 5 moved. Half commit and half roll back at the end, all correctly. |
+| throughout | About 850 more splits, while 300 transactions [hold 300 locks each](../scale-held-locks.java), each in one bucket | 65 of their buckets split and 5 moved. Half commit and half roll back at the end, all correctly. |
 | 54 to 69 s | Eight `bank` workers, each with 8 transfers at once, are killed | Two surviving workers' 32,000 checks are right, and they wait 1.6 s at most. |
 | 59 s | The oracle's leader is killed | One second at a quarter of the rate, made up in the next. |
 | 106 s | A machine is destroyed | The rate holds, and p99 is 450 to 720 ms for 4 s. Its replicas are rebuilt. |
