@@ -1,6 +1,5 @@
 package io.lhstore.storage;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -14,31 +13,23 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** A node's folder, held against any second user until it is closed. The layout is in docs/disk-format.md. */
 public final class DataFolder implements AutoCloseable {
     /** The least memory that the rows work in. */
     public static final long MIN_MEMORY_BYTES = 16 << 20;
 
-    private static final int VERSION = 1;
     private static final String LOCK = "lhstore.lock";
     private static final String BALLAST = "ballast";
     private static final String CURRENT = "current";
     private static final String CREATING = "creating";
     private static final String DAMAGED = "damaged";
-    private static final String FORMAT = "FORMAT";
     private static final String LOG = "log";
-
-    private static final Pattern ANY_FORMAT = Pattern.compile("lhstore data format (\\d+)\n(.*)", Pattern.DOTALL);
-    private static final Pattern SALT = Pattern.compile("salt (\\p{XDigit}{16}) \\1\n");
 
     private final Lock lock;
     private final boolean wasEmpty;
@@ -56,7 +47,14 @@ public final class DataFolder implements AutoCloseable {
             create(lock.folder, memoryBytes, disk);
         }
         Disk.sync(lock.folder);
-        log = new SegmentedLog(current.resolve(LOG), readSalt(current), disk);
+        FormatFile format = FormatFile.read(current);
+        if (!Disk.exists(current.resolve(LOG))) {
+            throw new DamagedException(current + " has lost its log", null);
+        }
+        if (format.version() < FormatFile.VERSION) {
+            new FormatFile(FormatFile.VERSION, format.salt()).write(current);
+        }
+        log = new SegmentedLog(current.resolve(LOG), format.salt(), disk);
         rows = RocksRows.open(current, memoryBytes, disk);
     }
 
@@ -137,29 +135,8 @@ public final class DataFolder implements AutoCloseable {
         Disk.deleteTree(creating);
         Disk.createFolder(creating.resolve(LOG));
         RocksRows.create(creating, memoryBytes, disk);
-        String salt = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
-        Files.writeString(
-                creating.resolve(FORMAT), "lhstore data format " + VERSION + "\nsalt " + salt + " " + salt + "\n");
-        Disk.sync(creating.resolve(FORMAT));
-        Disk.sync(creating);
+        new FormatFile(FormatFile.VERSION, new SecureRandom().nextLong()).write(creating);
         Files.move(creating, folder.resolve(CURRENT), ATOMIC_MOVE);
-    }
-
-    private static long readSalt(Path current) throws IOException {
-        Path file = current.resolve(FORMAT);
-        Matcher format = ANY_FORMAT.matcher(Disk.exists(file) ? Files.readString(file, ISO_8859_1) : "");
-        if (!format.matches()) {
-            throw new DamagedException(file + " is missing or unreadable", null);
-        }
-        if (!format.group(1).equals(Integer.toString(VERSION))) {
-            throw new IOException(current.getParent() + " has data format " + format.group(1)
-                    + ", and this lhstore reads only format " + VERSION);
-        }
-        Matcher salt = SALT.matcher(format.group(2));
-        if (!salt.matches() || !Disk.exists(current.resolve(LOG))) {
-            throw new DamagedException(current + " has lost its log or the log's salt", null);
-        }
-        return HexFormat.fromHexDigitsToLong(salt.group(1));
     }
 
     private record Lock(Path folder, FileChannel file) implements AutoCloseable {
@@ -176,7 +153,7 @@ public final class DataFolder implements AutoCloseable {
                     .map(entry -> entry.getFileName().toString())
                     .filter(name -> !name.equals("lost+found"))
                     .toList();
-            if (!names.isEmpty() && !names.contains(LOCK) && !Files.exists(folder.resolve(CURRENT, FORMAT))) {
+            if (!names.isEmpty() && !names.contains(LOCK) && !Files.exists(folder.resolve(CURRENT, FormatFile.NAME))) {
                 throw new IOException(
                         folder + " is not empty and is not an lhstore data folder: it holds " + names.getFirst());
             }

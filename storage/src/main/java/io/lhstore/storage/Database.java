@@ -57,10 +57,13 @@ final class Database {
         NativeLibrary.load();
         this.folder = folder;
         this.disk = disk;
+        if (!create && !Disk.exists(folder.resolve("CURRENT"))) {
+            throw new DamagedException(folder.resolve("CURRENT") + " is missing", null);
+        }
         try {
             tuning = new Tuning(memoryBytes);
         } catch (RocksDBException e) {
-            throw new IOException(e);
+            throw new IOException(explain(e), e);
         }
         List<ColumnFamilyHandle> families = new ArrayList<>();
         try {
@@ -74,7 +77,10 @@ final class Database {
                     families);
         } catch (RocksDBException e) {
             tuning.close();
-            throw !create && isMissingAPart(e) ? damaged(e) : failure(e);
+            if (!create && Damage.isProvenBy(e)) {
+                throw damaged(e);
+            }
+            throw new IOException(explain(e), e);
         }
         versions = families.get(0);
         notes = families.get(1);
@@ -229,21 +235,20 @@ final class Database {
         return e.getStatus() != null && e.getStatus().getCode() == code;
     }
 
-    /** The Java API has no code for a file that is not found. */
-    private static boolean isMissingAPart(RocksDBException e) {
-        return is(e, Status.Code.InvalidArgument)
-                || String.valueOf(e.getMessage()).contains("No such file or directory");
-    }
-
     private static boolean isDiskFull(RocksDBException e) {
         return is(e, Status.Code.IOError) && e.getStatus().getSubCode() == Status.SubCode.NoSpace;
     }
 
     RuntimeException failure(RocksDBException e) {
-        return is(e, Status.Code.Corruption)
-                ? damaged(e)
-                : new UncheckedIOException(
-                        "Cannot use the rows in " + folder + ": " + e.getMessage(), new IOException(e));
+        return Damage.isProvenBy(e) ? damaged(e) : new UncheckedIOException(explain(e), new IOException(e));
+    }
+
+    private String explain(RocksDBException e) {
+        String advice = is(e, Status.Code.IOError)
+                ? ""
+                : " If a newer lhstore has used this folder, run that version. If the disk is at fault and the other"
+                        + " nodes are healthy, start this one with an empty folder.";
+        return "Cannot use the rows in " + folder + ": " + e.getMessage() + ". The data was kept." + advice;
     }
 
     private DamagedException damaged(RocksDBException e) {

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.protocol.wire.LogBatch;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +63,8 @@ record LogFrame(long sequence, int length, int checksum) {
             }
             return batch;
         } catch (InvalidProtocolBufferException e) {
-            throw new DamagedException("Log batch " + sequence + " is malformed", e);
+            throw new UncheckedIOException(
+                    "Log batch " + sequence + " is intact, but this lhstore cannot decode it. The data was kept.", e);
         }
     }
 

@@ -3,13 +3,14 @@ package io.lhstore.storage;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
-import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ChecksumType;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
@@ -41,6 +42,9 @@ final class Tuning implements AutoCloseable {
 
     /** Two stages with their tables, the batch of a drain, two memtables, and the buffers of flushes and compactions. */
     private static final int STAGES_OF_MEMORY = 7;
+
+    /** Part of the disk format: a newer RocksDB must not write tables that the last release cannot read. */
+    static final int TABLE_FORMAT = 7;
 
     private static final int FLUSHES = 1;
     private static final int COMPACTIONS = 3;
@@ -74,7 +78,7 @@ final class Tuning implements AutoCloseable {
         keyFilterBytes = Math.clamp(rest / 32, Math.min(rest / 6, SMALL_KEY_FILTER_BYTES), MAX_KEY_FILTER_BYTES);
         long cacheBytes = rest - newestCacheBytes - keyFilterBytes;
         cache = new HyperClockCache(cacheBytes, 0, -1, false);
-        database = Objects.requireNonNull(DBOptions.getDBOptionsFromProps(parse("""
+        database = accepted(DBOptions.getDBOptionsFromProps(parse("""
                 atomic_flush=true
                 avoid_flush_during_shutdown=true
                 allow_concurrent_memtable_write=false
@@ -114,8 +118,8 @@ final class Tuning implements AutoCloseable {
     }
 
     /** Compactions begin once {@link BlockSizes} has looked at the tables. */
-    private ColumnFamilyOptions family(long memtable, String own) {
-        return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(
+    private ColumnFamilyOptions family(long memtable, String own) throws RocksDBException {
+        return accepted(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(
                         parse("""
                         write_buffer_size=%d
                         disable_auto_compactions=true
@@ -129,6 +133,8 @@ final class Tuning implements AutoCloseable {
                         level0_stop_writes_trigger=60
                         """.formatted(memtable, 8 * memtable, Pacer.TOO_MANY_RUNS) + own)))
                 .setTableFormatConfig(new BlockBasedTableConfig()
+                        .setFormatVersion(TABLE_FORMAT)
+                        .setChecksumType(ChecksumType.kXXH3)
                         .setBlockCache(cache)
                         .setCacheIndexAndFilterBlocks(true)
                         // Whole filters and indexes that outgrow the cache are read again, a megabyte at a time, for
@@ -136,6 +142,13 @@ final class Tuning implements AutoCloseable {
                         .setIndexType(IndexType.kTwoLevelIndexSearch)
                         .setPartitionFilters(true)
                         .setFilterPolicy(bloom));
+    }
+
+    private static <T> T accepted(@Nullable T options) throws RocksDBException {
+        if (options == null) {
+            throw new RocksDBException("this build of RocksDB refuses one of lhstore's options");
+        }
+        return options;
     }
 
     private static Properties parse(String lines) {

@@ -6,6 +6,7 @@ import static io.lhstore.core.io.RowsContract.drain;
 import static io.lhstore.core.io.RowsContract.key;
 import static io.lhstore.core.io.RowsContract.version;
 import static io.lhstore.storage.TestFolder.MEMORY_BYTES;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,6 +33,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.RocksDB;
 
 class DataFolderTest {
     private static final ByteString CHECKPOINT = ByteString.copyFromUtf8("checkpoint");
@@ -163,6 +166,62 @@ class DataFolderTest {
     }
 
     @Test
+    void marksAFolderOfFormat1SoThatItsOldReleaseRefusesIt() throws IOException {
+        fill();
+        Path format = files("FORMAT").getFirst();
+        String current = Files.readString(format);
+        Files.writeString(format, current.replace("format 2", "format 1"));
+        Files.writeString(format.resolveSibling("FORMAT.new"), "left by a crash");
+        checkContents();
+        assertThat(format).hasContent(current).content().startsWith("lhstore data format 2\n");
+    }
+
+    private void assertRefused(String cause) {
+        assertThatThrownBy(() -> DataFolder.open(path, MEMORY_BYTES))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining(cause)
+                .hasMessageContaining("The data was kept");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"lhstore folder 2\n", "lhstore data format 1\nsomething new\n"})
+    void refusesAFormatFileThatItCannotRead(String text) throws IOException {
+        fill();
+        Files.writeString(files("FORMAT").getFirst(), text);
+        assertRefused("FORMAT");
+    }
+
+    @Test
+    void refusesAColumnFamilyThatItDoesNotKnow() throws Exception {
+        fill();
+        Database database = new Database(path.resolve("current/rows"), MEMORY_BYTES, new Disk(path), false);
+        database.rocks.createColumnFamily(new ColumnFamilyDescriptor("newer".getBytes(UTF_8)));
+        database.close(() -> {});
+        assertRefused("newer");
+    }
+
+    @Test
+    void refusesRowsThatWereWrittenWithOtherOptions() throws Exception {
+        fill();
+        Disk.deleteTree(path.resolve("current/rows"));
+        RocksDB.open(path.resolve("current/rows").toString()).close();
+        assertRefused("timestamps");
+    }
+
+    /** A table ends with its format's version, and eight bytes of magic. */
+    @Test
+    void writesThePinnedTableFormatAndRefusesANewerOne() throws IOException {
+        fill();
+        Path table = files(".*\\.sst").getFirst();
+        byte[] intact = Files.readAllBytes(table);
+        assertThat(intact[intact.length - 12]).isEqualTo((byte) 7);
+        FaultyDisk.overwrite(table, intact.length - 12, new byte[] {99});
+        assertRefused("format_version");
+        Files.write(table, intact);
+        checkContents();
+    }
+
+    @Test
     void startsEmptyOnceItsContentsAreSetAside() throws IOException {
         for (int time = 0; time < 2; time++) {
             fill();
@@ -274,6 +333,8 @@ class DataFolderTest {
                 checkContents();
             } catch (DamagedException e) {
                 noticed++;
+            } catch (UncheckedIOException doubt) {
+                assertThat(doubt).hasMessageContaining("The data was kept");
             }
             folder.close();
             copyTree(intact, path);

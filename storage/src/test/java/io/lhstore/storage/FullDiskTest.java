@@ -119,6 +119,17 @@ class FullDiskTest {
         check(21, 20, bytes);
     }
 
+    /** Here the writes fit in memory, so that only the flush meets the full disk. */
+    @Test
+    void aFlushGoesOnAfterALongTimeWithoutRoom() throws Exception {
+        fillDisk();
+        open.rows().write(0, List.of(row(1, 10, 200)));
+        CompletableFuture<?> flush = blocked(open.rows()::flush);
+        Thread.sleep(17_000);
+        Files.delete(filler);
+        flush.get(30, SECONDS);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {200, 1500})
     void restartsOnAFullDisk(int bytes) throws Exception {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.protocol.wire.LogBatch;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,6 +85,9 @@ public class LogFuzzTest {
             List<LogBatch> replayed;
             try {
                 replayed = replay(log, after);
+            } catch (UncheckedIOException refusal) {
+                assertThat(refusal).hasMessageContaining("intact, but");
+                return;
             } catch (DamagedException allowed) {
                 return;
             }

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
-import io.lhstore.core.io.DamagedException;
+import java.io.UncheckedIOException;
 
 /** Decodes what nodes wrote for each other and for themselves. */
 public final class Messages {
@@ -26,7 +26,8 @@ public final class Messages {
         try {
             return parser.parseFrom(input);
         } catch (InvalidProtocolBufferException e) {
-            throw new DamagedException("a checksummed record does not decode", e);
+            // Its checksum held, so this is no damage to the disk, and the node must keep its data.
+            throw new UncheckedIOException("This lhstore cannot decode an intact record. The data was kept.", e);
         }
     }
 }
