@@ -9,7 +9,7 @@ final class Candidate {
     final boolean preVote;
     final long term;
     private final Configuration configuration;
-    private final Map<Integer, Boolean> provenByVoter = new HashMap<>();
+    private final Map<Integer, Standing> votes = new HashMap<>();
 
     Candidate(boolean preVote, long term, Configuration configuration) {
         this.preVote = preVote;
@@ -18,11 +18,10 @@ final class Candidate {
     }
 
     /** Counts a vote, and says whether the campaign is won. Only voters count, the candidate like any other. */
-    boolean wonWith(int voter, boolean proven) {
+    boolean wonWith(int voter, Standing standing) {
         if (configuration.getVotersList().contains(voter)) {
-            provenByVoter.putIfAbsent(voter, proven);
+            votes.putIfAbsent(voter, standing);
         }
-        int provenVotes = (int) provenByVoter.values().stream().filter(p -> p).count();
-        return Quorum.reached(configuration.getVotersCount(), provenByVoter.size(), provenVotes);
+        return Quorum.reached(configuration.getVotersCount(), votes.values());
     }
 }

@@ -93,7 +93,7 @@ final class Elections {
                 || candidate.preVote != preVote
                 || candidate.term != message.getTerm()
                 || message.getBoot() != raft.boot()
-                || !candidate.wonWith(from, message.getProven())) {
+                || !candidate.wonWith(from, Standing.of(message))) {
             return;
         }
         candidate = null;
@@ -159,10 +159,10 @@ final class Elections {
     }
 
     private RaftMessage.Builder grant(Kind kind, RaftMessage request) {
-        return raft.message(kind)
+        return raft.standing()
+                .sign(raft.message(kind))
                 .setTerm(request.getTerm())
-                .setBoot(request.getBoot())
-                .setProven(raft.isProven());
+                .setBoot(request.getBoot());
     }
 
     private boolean isAsCurrent(RaftMessage request) {

@@ -81,6 +81,6 @@ final class Follower {
     }
 
     private RaftMessage.Builder answer(Kind kind) {
-        return raft.message(kind).setProven(raft.isProven());
+        return raft.standing().sign(raft.message(kind));
     }
 }

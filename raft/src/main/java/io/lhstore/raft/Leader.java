@@ -97,13 +97,16 @@ public final class Leader {
         }
         return progress == self
                 ? raft.isProven()
-                : progress.proven && !progress.probing && !isSilent(progress) && progress.sent >= raft.commit();
+                : progress.standing == Standing.PROVEN
+                        && !progress.probing
+                        && !isSilent(progress)
+                        && progress.sent >= raft.commit();
     }
 
     /** Names the replicas that still have to be sent committed entries. */
     public void forEachLagging(IntConsumer node) {
         for (Progress follower : followers) {
-            if ((follower.probing ? follower.match : follower.sent) < raft.commit()) {
+            if ((follower.probing ? follower.match.any : follower.sent) < raft.commit()) {
                 node.accept(follower.node);
             }
         }
@@ -149,20 +152,18 @@ public final class Leader {
         heir = fit.isEmpty() ? 0 : host.chooseHeir(fit);
         heartbeat();
         if (!self.voter && isCurrent() && log.configurationIndex() <= raft.commit()) {
-            voters.stream().max(Comparator.comparingLong(p -> p.match)).ifPresent(this::sendTakeOver);
+            voters.stream().max(Comparator.comparingLong(p -> p.match.any)).ifPresent(this::sendTakeOver);
             return false;
         }
-        int heard = 0;
-        int heardProven = 0;
+        List<Standing> heard = new ArrayList<>(voters.size());
         for (Progress voter : voters) {
             if (voter == self || !isSilent(voter)) {
-                heard++;
-                heardProven += (voter == self ? raft.isProven() : voter.proven) ? 1 : 0;
+                heard.add(voter == self ? raft.standing() : voter.standing);
             }
         }
         // The replies that say who is proven take a moment to come.
         boolean justElected = !isSilent(self);
-        return host.fitToLead() && (justElected || Quorum.reached(voters.size(), heard, heardProven));
+        return host.fitToLead() && (justElected || Quorum.reached(voters.size(), heard));
     }
 
     void flush() {
@@ -175,7 +176,7 @@ public final class Leader {
         followers.forEach(this::sendEntries);
         if (roundWanted) {
             roundWanted = false;
-            self.confirmed(++startedRound, raft.isProven());
+            self.round.raise(++startedRound, raft.standing());
             askToConfirm(raft.isProven() && self.voter ? Quorum.majority(voters.size()) - 1 : voters.size());
             countConfirmations();
         }
@@ -183,7 +184,7 @@ public final class Leader {
 
     /** What this replica has on disk now counts as held by a proven one. */
     void becameProven() {
-        self.acknowledged(self.match, true);
+        self.acknowledged(self.match.any, Standing.PROVEN);
         advanceCommit();
     }
 
@@ -211,11 +212,11 @@ public final class Leader {
             case REFUSED -> refused(follower, message);
             case NEED_SNAPSHOT -> {
                 learnCommit(message);
-                follower.proven = message.getProven();
+                follower.standing = Standing.of(message);
                 needsSnapshot(follower);
             }
             case CONFIRMED -> {
-                follower.confirmed(message.getRound(), message.getProven());
+                follower.round.raise(message.getRound(), Standing.of(message));
                 countConfirmations();
             }
             default -> throw new IllegalArgumentException("not for a leader: " + message.getKind());
@@ -232,23 +233,23 @@ public final class Leader {
 
     private void appended(Progress follower, RaftMessage message) {
         follower.heardAt = host.now();
-        follower.acknowledged(Math.min(message.getIndex(), log.last()), message.getProven());
-        if (follower.probing && follower.match >= log.base()) {
+        follower.acknowledged(Math.min(message.getIndex(), log.last()), Standing.of(message));
+        if (follower.probing && follower.match.any >= log.base()) {
             follower.probing = false;
-            follower.sent = follower.match;
+            follower.sent = follower.match.any;
         }
-        follower.sent = Math.max(follower.sent, follower.match);
+        follower.sent = Math.max(follower.sent, follower.match.any);
         markIfUnproven(follower, message.getBoot(), message.getProven());
         advanceCommit();
     }
 
     private void refused(Progress follower, RaftMessage message) {
         follower.heardAt = host.now();
-        follower.proven = message.getProven();
+        follower.standing = Standing.of(message);
         if (follower.probing && message.getIndex() != follower.sent) {
             return;
         }
-        follower.holdsAtMost(message.getCommit());
+        follower.match.lower(message.getCommit());
         if (message.getIndex() <= log.base()) {
             needsSnapshot(follower);
         } else {
@@ -261,13 +262,13 @@ public final class Leader {
     private void needsSnapshot(Progress follower) {
         follower.heardAt = host.now();
         follower.probing = true;
-        follower.holdsAtMost(0);
+        follower.match.lower(0);
         host.snapshotNeeded(follower.node);
     }
 
     private void synced(long index) {
         if (raft.leading() == this) {
-            self.acknowledged(index, raft.isProven());
+            self.acknowledged(index, raft.standing());
             advanceCommit();
         }
     }
@@ -281,7 +282,7 @@ public final class Leader {
     }
 
     private void advanceCommit() {
-        long index = Quorum.highest(voters, p -> p.match, p -> p.provenMatch);
+        long index = Quorum.highest(voters, p -> p.match);
         if (index >= firstIndex) {
             raft.commitThrough(index);
         }
@@ -289,12 +290,12 @@ public final class Leader {
     }
 
     private void countConfirmations() {
-        confirmedRound = Math.max(confirmedRound, Quorum.highest(voters, p -> p.round, p -> p.provenRound));
+        confirmedRound = Math.max(confirmedRound, Quorum.highest(voters, p -> p.round));
     }
 
     /** Asks those first who confirmed most recently. */
     private void askToConfirm(int count) {
-        followers.sort((a, b) -> Long.compare(b.provenRound, a.provenRound));
+        followers.sort((a, b) -> Long.compare(b.round.proven, a.round.proven));
         RaftMessage confirm = raft.message(Kind.CONFIRM).setRound(startedRound).build();
         int asked = 0;
         for (Progress follower : followers) {
@@ -351,7 +352,7 @@ public final class Leader {
     }
 
     private void finishHandOver() {
-        if (successor != null && successor.match == log.last() && raft.commit() == log.last()) {
+        if (successor != null && successor.match.any == log.last() && raft.commit() == log.last()) {
             sendTakeOver(successor);
         }
     }

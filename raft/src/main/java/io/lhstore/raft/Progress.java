@@ -6,15 +6,11 @@ final class Progress {
     final CatchUp catchUp = new CatchUp();
     boolean voter;
 
-    /** The highest index that it acknowledged, and the highest that it acknowledged while proven. */
-    long match;
+    /** The highest index that it acknowledged. A log can shrink, when its node returns with an old disk. */
+    final Reach match = new Reach();
 
-    long provenMatch;
-
-    /** The highest round that it confirmed, and the highest that it confirmed while proven. */
-    long round;
-
-    long provenRound;
+    /** The highest round that it confirmed. */
+    final Reach round = new Reach();
 
     /** The last index sent, or the one being probed. */
     long sent;
@@ -29,7 +25,7 @@ final class Progress {
     long needsAfter;
 
     long heardAt;
-    boolean proven;
+    Standing standing = Standing.RESTARTED;
 
     /** The boot for which a marker is in the log. */
     long markedBoot;
@@ -42,26 +38,10 @@ final class Progress {
         this.heardAt = now;
     }
 
-    void acknowledged(long index, boolean whileProven) {
-        match = Math.max(match, index);
-        if (whileProven) {
-            provenMatch = Math.max(provenMatch, index);
-        }
-        proven = whileProven;
-        needsAfter = match;
-        inFlightAfter = match;
-    }
-
-    void confirmed(long id, boolean whileProven) {
-        round = Math.max(round, id);
-        if (whileProven) {
-            provenRound = Math.max(provenRound, id);
-        }
-    }
-
-    /** A log can shrink, when its node returns with an old disk. */
-    void holdsAtMost(long index) {
-        match = Math.min(match, index);
-        provenMatch = Math.min(provenMatch, index);
+    void acknowledged(long index, Standing current) {
+        match.raise(index, current);
+        standing = current;
+        needsAfter = match.any;
+        inFlightAfter = match.any;
     }
 }

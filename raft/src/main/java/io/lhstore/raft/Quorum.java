@@ -1,11 +1,14 @@
 package io.lhstore.raft;
 
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 
 /**
  * The restart rule's test, for elections, commits and confirmation rounds alike. A replica that restarted may have an
- * old disk, so until it is proven it never stands in for a missing voter.
+ * old disk, so until it is proven it never stands in for a missing voter. One that was emptied is never part of the
+ * majority either: all that its word shows is that no voter is missing.
  */
 final class Quorum {
     private Quorum() {}
@@ -14,36 +17,43 @@ final class Quorum {
         return voters / 2 + 1;
     }
 
-    /** Of the voters, {@code any} agree, and {@code proven} of those were proven when they did. */
-    static boolean reached(int voters, int any, int proven) {
-        return proven >= majority(voters) || any >= Math.min(voters, majority(voters) + 1);
+    /** Whether voters in these standings are a quorum of so many. */
+    static boolean reached(int voters, Collection<Standing> agreeing) {
+        int intact = agreeing.size() - Collections.frequency(agreeing, Standing.EMPTIED);
+        return reached(voters, agreeing.size(), intact, Collections.frequency(agreeing, Standing.PROVEN));
+    }
+
+    private static boolean reached(int voters, int any, int intact, int proven) {
+        int majority = majority(voters);
+        return proven >= majority || intact > majority || (any == voters && intact >= majority);
     }
 
     /** The highest number that a quorum has reached. */
-    static long highest(List<Progress> voters, ToLongFunction<Progress> any, ToLongFunction<Progress> proven) {
+    static long highest(List<Progress> voters, Function<Progress, Reach> reaches) {
         long best = 0;
         for (Progress voter : voters) {
-            best = highestIfReached(voters, best, any.applyAsLong(voter), any, proven);
-            best = highestIfReached(voters, best, proven.applyAsLong(voter), any, proven);
+            Reach reach = reaches.apply(voter);
+            best = highestIfReached(voters, reaches, best, reach.any);
+            best = highestIfReached(voters, reaches, best, reach.intact);
+            best = highestIfReached(voters, reaches, best, reach.proven);
         }
         return best;
     }
 
     private static long highestIfReached(
-            List<Progress> voters,
-            long best,
-            long number,
-            ToLongFunction<Progress> any,
-            ToLongFunction<Progress> proven) {
+            List<Progress> voters, Function<Progress, Reach> reaches, long best, long number) {
         if (number <= best) {
             return best;
         }
-        int anyCount = 0;
-        int provenCount = 0;
+        int any = 0;
+        int intact = 0;
+        int proven = 0;
         for (Progress voter : voters) {
-            anyCount += any.applyAsLong(voter) >= number ? 1 : 0;
-            provenCount += proven.applyAsLong(voter) >= number ? 1 : 0;
+            Reach reach = reaches.apply(voter);
+            any += reach.any >= number ? 1 : 0;
+            intact += reach.intact >= number ? 1 : 0;
+            proven += reach.proven >= number ? 1 : 0;
         }
-        return reached(voters.size(), anyCount, provenCount) ? number : best;
+        return reached(voters.size(), any, intact, proven) ? number : best;
     }
 }

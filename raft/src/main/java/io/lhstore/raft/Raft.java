@@ -36,7 +36,7 @@ public final class Raft {
     private boolean hollow;
 
     private long boot;
-    private boolean proven;
+    private Standing standing;
 
     private int leaderId;
     private @Nullable Leader leading;
@@ -58,6 +58,7 @@ public final class Raft {
         this.random = random;
         term = state.getTerm();
         vote = state.getVote();
+        standing = state.getEmptied() ? Standing.EMPTIED : Standing.RESTARTED;
         log = new RaftLog(state.getBase());
         state.getEntriesList().forEach(log::append);
         follower = new Follower(this, log, host);
@@ -82,7 +83,17 @@ public final class Raft {
     }
 
     public boolean isProven() {
-        return proven;
+        return standing == Standing.PROVEN;
+    }
+
+    /** Whether it may have lost a disk, and has not been proven since. It is then part of no majority. */
+    public boolean isEmptied() {
+        return standing == Standing.EMPTIED;
+    }
+
+    /** For a replica that is not proven. The owner logs this, before anything that the replica goes on to log. */
+    public void setEmptied(boolean emptied) {
+        standing = emptied ? Standing.EMPTIED : Standing.RESTARTED;
     }
 
     public long applied() {
@@ -112,6 +123,7 @@ public final class Raft {
         return RaftState.newBuilder()
                 .setTerm(term)
                 .setVote(vote)
+                .setEmptied(isEmptied())
                 .setBase(appliedPoint())
                 .addAllEntries(log.entries(applied, log.last()))
                 .build();
@@ -130,9 +142,15 @@ public final class Raft {
         log.dropThrough(applied);
     }
 
-    /** Declares that this replica has forgotten nothing: an operator says so, or it was born in this boot. */
+    /**
+     * Declares that this replica's disk is no old copy: an operator says so, or it was born in this boot. Nobody can
+     * vouch for one that was emptied.
+     */
     public void trust() {
-        proven = true;
+        if (isEmptied()) {
+            return;
+        }
+        standing = Standing.PROVEN;
         if (leading != null) {
             leading.becameProven();
         }
@@ -169,6 +187,10 @@ public final class Raft {
         if (entry.hasMarker()
                 && entry.getMarker().getNode() == self
                 && entry.getMarker().getBoot() == boot) {
+            if (isEmptied()) {
+                setEmptied(false);
+                host.logRefilled();
+            }
             host.afterSync(this::trust);
         }
         return entry;
@@ -331,6 +353,10 @@ public final class Raft {
 
     RaftMessage.Builder message(Kind kind) {
         return RaftMessage.newBuilder().setGroup(group).setKind(kind).setTerm(term);
+    }
+
+    Standing standing() {
+        return standing;
     }
 
     boolean isHollow() {

@@ -16,6 +16,9 @@ public interface RaftHost {
     /** Replaces the durable log from {@code first} on. */
     void logEntries(long first, List<LogEntry> entries);
 
+    /** Makes it durable that the replica no longer counts as {@linkplain Raft#isEmptied emptied}. */
+    void logRefilled();
+
     /** Runs the action once all that was logged so far is durable. Actions run in the order given. */
     void afterSync(Runnable action);
 

@@ -12,7 +12,7 @@ enum Invariant {
     CONFIRMED_READS_ARE_FRESH,
     /** What a replica has told its host to log is the log that it has in memory. */
     DISK_MATCHES_MEMORY,
-    /** Once the faults end, every member is proven and applies a new entry. */
+    /** Once the faults end, every member is proven and applies a new entry, unless a majority was emptied. */
     PROGRESS_AFTER_HEALING;
 
     void check(boolean holds, Supplier<String> evidence) {

@@ -8,8 +8,10 @@ import io.lhstore.protocol.wire.RaftState;
 import io.lhstore.raft.SimulatedReplica.Disk;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -38,7 +40,11 @@ final class RaftSimulation {
     private final List<LogEntry> committed = new ArrayList<>();
     private Configuration configuration;
     private long configurationIndex;
-    private SimulatedReplica forgetful;
+    private final boolean losesMajorities;
+    private final int fewestVoters;
+    private final Set<SimulatedReplica> forgetful = new HashSet<>();
+    private SimulatedReplica oldCopy;
+    private boolean majorityLost;
     private int cutOff;
     private int proposals;
 
@@ -46,7 +52,9 @@ final class RaftSimulation {
     RaftSimulation(long seed, boolean trustEveryDisk) {
         this.random = new SplittableRandom(seed);
         this.trustEveryDisk = trustEveryDisk;
-        int voters = random.nextInt(4) == 0 ? random.nextInt(4, 6) : 3;
+        int voters = random.nextInt(3) == 0 ? random.nextInt(4, 8) : 3;
+        losesMajorities = random.nextInt(4) == 0 && !trustEveryDisk;
+        fewestVoters = random.nextBoolean() ? voters : 3;
         Configuration.Builder first = Configuration.newBuilder();
         for (int id = 1; id <= voters; id++) {
             first.addVoters(id);
@@ -56,7 +64,7 @@ final class RaftSimulation {
                 .setBase(LogPoint.newBuilder().setConfiguration(configuration))
                 .build();
         for (int id = 1, nodes = voters + random.nextInt(3); id <= nodes; id++) {
-            replicas.add(new SimulatedReplica(id, id <= voters ? new Disk(born, false) : Disk.EMPTY, this));
+            replicas.add(new SimulatedReplica(id, id <= voters ? new Disk(born, false) : Disk.NEW, this));
             copies.put(id, replicas.getLast().disk);
         }
         drawActions();
@@ -84,6 +92,7 @@ final class RaftSimulation {
         sometimes(3, SimulatedReplica::crash);
         sometimes(3, replica -> copies.put(replica.id, replica.disk));
         sometimes(3, this::rollBack);
+        sometimes(3, this::empty);
     }
 
     void run() {
@@ -118,7 +127,8 @@ final class RaftSimulation {
                 return;
             }
         }
-        Invariant.PROGRESS_AFTER_HEALING.check(false, this::describe);
+        Invariant.PROGRESS_AFTER_HEALING.check(majorityLost, this::describe);
+        count("lost majorities that waited");
     }
 
     private void settle() {
@@ -133,9 +143,9 @@ final class RaftSimulation {
                 Invariant.ONE_LEADER_PER_TERM.check(first == null || first == leader, this::describe);
             }
         }
-        if (forgetful != null && forgetful.raft.isProven()) {
+        if (forgetful.removeIf(replica -> replica.raft.isProven())) {
             count("old disks proven again");
-            forgetful = null;
+            oldCopy = forgetful.contains(oldCopy) ? oldCopy : null;
         }
     }
 
@@ -224,7 +234,7 @@ final class RaftSimulation {
         } else if (!voters.removeIf(id -> id == node)) {
             learners.add(node);
         }
-        if (leader.mayReconfigure() && voters.size() >= 3) {
+        if (leader.mayReconfigure() && voters.size() >= fewestVoters) {
             leader.reconfigure(Configuration.newBuilder()
                     .addAllVoters(voters)
                     .addAllLearners(learners)
@@ -247,11 +257,32 @@ final class RaftSimulation {
         }
     }
 
-    /** The guarantee covers one old or empty disk at a time. */
+    /** Nothing shows that a disk is an old copy, so the guarantee covers one, as part of a minority. */
     private void rollBack(SimulatedReplica replica) {
-        if (forgetful == null || forgetful == replica) {
-            forgetful = replica;
-            replica.restart(random.nextInt(3) == 0 ? Disk.EMPTY : copies.get(replica.id));
+        if ((oldCopy == null || oldCopy == replica) && 2 * forgetfulWith(replica) < fewestVoters) {
+            oldCopy = replica;
+            forget(replica, copies.get(replica.id));
+        }
+    }
+
+    /** However many disks are emptied, the group may only wait. */
+    private void empty(SimulatedReplica replica) {
+        boolean minority = 2 * forgetfulWith(replica) < fewestVoters;
+        if (minority || (oldCopy == null && losesMajorities)) {
+            majorityLost |= !minority;
+            forget(replica, Disk.EMPTY);
+        }
+    }
+
+    private int forgetfulWith(SimulatedReplica replica) {
+        return forgetful.size() + (forgetful.contains(replica) ? 0 : 1);
+    }
+
+    private void forget(SimulatedReplica replica, Disk disk) {
+        forgetful.add(replica);
+        replica.restart(disk);
+        if (forgetful.size() > 1) {
+            count("several disks lost at once");
         }
     }
 
@@ -295,7 +326,7 @@ final class RaftSimulation {
                             raft.lastIndex(),
                             raft.configuration().getVotersList(),
                             raft.configuration().getLearnersList(),
-                            raft.isProven() ? "" : ", unproven",
+                            ", " + raft.standing(),
                             replica.hollow ? ", hollow" : ""));
         }
         return text.toString();

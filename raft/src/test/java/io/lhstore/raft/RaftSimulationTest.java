@@ -29,7 +29,9 @@ class RaftSimulationTest {
                         "snapshots",
                         "hand-overs",
                         "replicas discarded",
-                        "old disks proven again");
+                        "old disks proven again",
+                        "several disks lost at once",
+                        "lost majorities that waited");
     }
 
     @Test

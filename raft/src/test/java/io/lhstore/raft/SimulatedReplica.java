@@ -17,7 +17,9 @@ final class SimulatedReplica implements RaftHost {
     static final Tuning TUNING = new Tuning(10, 100, 40);
 
     record Disk(RaftState state, boolean hollow) {
-        static final Disk EMPTY = new Disk(RaftState.getDefaultInstance(), true);
+        static final Disk NEW = new Disk(RaftState.getDefaultInstance(), true);
+        static final Disk EMPTY =
+                new Disk(RaftState.newBuilder().setEmptied(true).build(), true);
     }
 
     private record Unsynced(UnaryOperator<Disk> write, Runnable action) {}
@@ -75,6 +77,7 @@ final class SimulatedReplica implements RaftHost {
             RaftState state = old.state;
             Invariant.DISK_MATCHES_MEMORY.check(
                     state.getTerm() == now.state.getTerm()
+                            && state.getEmptied() == now.state.getEmptied()
                             && state.getVote() == now.state.getVote()
                             && entriesAfter(state, now.state.getBase().getIndex())
                                     .equals(now.state.getEntriesList()),
@@ -166,6 +169,11 @@ final class SimulatedReplica implements RaftHost {
             RaftState.Builder state = old.state.toBuilder().clearEntries();
             return new Disk(state.addAllEntries(kept).addAllEntries(entries).build(), old.hollow);
         });
+    }
+
+    @Override
+    public void logRefilled() {
+        write(old -> new Disk(old.state.toBuilder().setEmptied(false).build(), old.hollow));
     }
 
     @Override

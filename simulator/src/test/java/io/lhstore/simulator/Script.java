@@ -46,6 +46,7 @@ abstract class Script {
     final World world = new World(1, System.getProperty("trace") == null ? null : System.out::println);
     final History history = new History();
     Settings settings = Settings.DEFAULTS.with(Setting.RECENT_WRITE_SLOTS, 1024);
+    int replicas = 3;
     long retentionMillis = 600_000;
     /** Nodes of their own for the control group and the oracle, which come first. */
     int controlNodes;
@@ -60,7 +61,7 @@ abstract class Script {
         cluster = new Cluster(world, settings, () -> Hardware.STEADY, 1, 1);
         IntStream.range(0, controlNodes + nodes).forEach(i -> cluster.add(i < controlNodes ? Role.CONTROL : Role.ANY));
         cluster.init(Parameters.newBuilder()
-                .setReplicas(3)
+                .setReplicas(replicas)
                 .setInitialBuckets(buckets)
                 .setBucketBytes(BUCKET_BYTES)
                 .setRetentionMillis(retentionMillis));

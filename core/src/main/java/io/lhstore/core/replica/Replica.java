@@ -41,6 +41,9 @@ public final class Replica {
     /** Its splits from this level on come after this boot's marker. */
     private int provenLevel = Integer.MAX_VALUE;
 
+    /** Its splits from this level on came after it was refilled. Of no meaning while it is emptied. */
+    private int intactLevel;
+
     private long bytes;
     private boolean awake;
     private boolean used;
@@ -119,7 +122,7 @@ public final class Replica {
         claim(childMachine.level());
         bytes /= 2;
         boolean known = replicas.find(childGroup) != null;
-        Replica child = replicas.obtain(childGroup);
+        Replica child = replicas.encounter(childGroup);
         if (child.raft.lastIndex() > 0) {
             context.count(Counter.SPLITS_OVER_TOMBSTONE);
             context.rows.change(new RowChange.Clear(Range.of(childGroup, childMachine.level())));
@@ -135,6 +138,9 @@ public final class Replica {
                         .build(),
                 childMachine);
         child.bytes = bytes;
+        if (child.raft.isEmptied() && forkedOnThisDisk(childGroup)) {
+            child.setEmptied(false);
+        }
         if (raft.isProven()) {
             // This boot's marker came before the split, so the child can't have existed in an earlier boot.
             child.raft.trust();
@@ -151,6 +157,21 @@ public final class Replica {
     /** Whether this child, if there is one yet, was split off after this node started. */
     boolean forkedInThisBoot(int childGroup) {
         return provenLevel <= Lh.level(childGroup);
+    }
+
+    /** Whether this child, if there is one yet, was split off too late for an earlier disk of this node to have had it. */
+    boolean forkedOnThisDisk(int childGroup) {
+        return !raft.isEmptied() && intactLevel <= Lh.level(childGroup);
+    }
+
+    void setEmptied(boolean emptied) {
+        raft.setEmptied(emptied);
+        logEmptied();
+    }
+
+    void logEmptied() {
+        intactLevel = machine == null ? 0 : machine.level();
+        log(LogRecord.newBuilder().setEmptied(raft.isEmptied()));
     }
 
     /** Drops the machine and the rows, and claims the range of this level for a snapshot. */
@@ -177,6 +198,7 @@ public final class Replica {
     }
 
     void restore(Checkpoint.Replica saved) {
+        intactLevel = saved.getIntactLevel();
         if (saved.hasState()) {
             adopt(saved.getRaft().getBase(), replicas.loader.load(group, saved.getState()));
         } else if (saved.hasInstalling()) {
@@ -186,8 +208,10 @@ public final class Replica {
 
     /** As a {@link Checkpoint.Replica}. */
     Encoding save() {
-        Checkpoint.Replica.Builder saved =
-                Checkpoint.Replica.newBuilder().setGroup(group).setRaft(raft.state());
+        Checkpoint.Replica.Builder saved = Checkpoint.Replica.newBuilder()
+                .setGroup(group)
+                .setRaft(raft.state())
+                .setIntactLevel(intactLevel);
         if (isInstalling()) {
             saved.setInstalling(claim);
         }

@@ -34,6 +34,11 @@ record ReplicaHost(Replica replica, Context context, Replicas replicas) implemen
     }
 
     @Override
+    public void logRefilled() {
+        replica.logEmptied();
+    }
+
+    @Override
     public void afterSync(Runnable action) {
         context.log.afterSync(() -> {
             action.run();

@@ -29,6 +29,7 @@ import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** All replicas on this node. No two of them ever claim overlapping ranges. */
@@ -91,23 +92,34 @@ public final class Replicas {
         return byGroup.get(group);
     }
 
-    /** A group that this node has never seen gets a blank replica, which votes as an empty disk does unless the group is new. */
+    /** Makes a blank replica if there is none, for a caller who knows that the node has not lost one. */
     public Replica obtain(int group) {
         Replica replica = find(group);
+        return replica != null ? replica : create(group, RaftState.getDefaultInstance());
+    }
+
+    /**
+     * A group that this disk has never seen gets a blank replica. That counts as emptied, unless an ancestor here shows
+     * that the bucket began after the disk was filled. If it began after the node started, it is even proven.
+     */
+    public Replica encounter(int group) {
+        Replica replica = find(group);
         if (replica == null) {
-            replica = create(group, RaftState.getDefaultInstance());
-            if (isNew(group)) {
+            replica = obtain(group);
+            if (anyAncestor(group, Replica::forkedInThisBoot)) {
                 replica.raft().trust();
+            } else if (!anyAncestor(group, Replica::forkedOnThisDisk)) {
+                replica.setEmptied(true);
             }
         }
         return replica;
     }
 
-    /** Whether an ancestor here shows that the bucket began after this node started, which so has nothing to forget. */
-    private boolean isNew(int group) {
+    /** The test is also given the ancestor's child that leads to the group. */
+    private boolean anyAncestor(int group, BiPredicate<Replica, Integer> test) {
         for (int child = group; child > 0; child = Lh.parent(child)) {
             Replica parent = find(Lh.parent(child));
-            if (parent != null && parent.forkedInThisBoot(child)) {
+            if (parent != null && test.test(parent, child)) {
                 return true;
             }
         }
@@ -134,7 +146,7 @@ public final class Replicas {
         // A disk that can't keep up slows its groups down: the leader sends these entries again.
         boolean congested = message.getEntriesCount() > 0 && context.backlogBytes() > backlogLimit;
         if (!congested && message.getGroup() >= Groups.ORACLE) {
-            Replica replica = obtain(message.getGroup());
+            Replica replica = encounter(message.getGroup());
             replica.receive(from, message);
             boolean behind = message.getKind() == RaftMessage.Kind.APPEND
                     && message.getCommit() > replica.raft().lastIndex()
@@ -234,6 +246,7 @@ public final class Replicas {
             case ROWS -> RowChunks.changes(record.getRows()).forEach(context.rows::change);
             case INSTALLED -> replica.install(record.getInstalled());
             case DISCARD -> replica.discard();
+            case EMPTIED -> replica.setEmptied(record.getEmptied());
             case CHANGE_NOT_SET -> {}
             case TABLE, SAFE_POINT -> throw new IllegalArgumentException("not about a replica");
         }

@@ -44,7 +44,7 @@ final class SnapshotReceiver {
         if (part.getChecksum() != RowChunks.checksum(part)) {
             return;
         }
-        Replica replica = replicas.obtain(part.getGroup());
+        Replica replica = replicas.encounter(part.getGroup());
         Install install = installs.get(part.getGroup());
         boolean accepted = true;
         if (install != null && install.offer.getTransfer() == part.getTransfer()) {

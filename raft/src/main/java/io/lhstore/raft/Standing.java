@@ -1,0 +1,21 @@
+package io.lhstore.raft;
+
+import io.lhstore.protocol.wire.RaftMessage;
+
+/** How far a replica's word can be relied on, from least to most. Every vote and acknowledgement carries it. */
+enum Standing {
+    /** An earlier disk of its node may have held this group, and it has not been proven since. Survives restarts. */
+    EMPTIED,
+    /** Nothing is known to be lost, but the disk that it started on could be an old copy. */
+    RESTARTED,
+    /** It has forgotten nothing that matters. */
+    PROVEN;
+
+    static Standing of(RaftMessage sender) {
+        return sender.getProven() ? PROVEN : sender.getEmptied() ? EMPTIED : RESTARTED;
+    }
+
+    RaftMessage.Builder sign(RaftMessage.Builder message) {
+        return message.setProven(this == PROVEN).setEmptied(this == EMPTIED);
+    }
+}
