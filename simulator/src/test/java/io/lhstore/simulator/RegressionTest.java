@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.control.Controller;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.FeatureLevel;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Configuration;
@@ -71,7 +72,8 @@ class RegressionTest extends Script {
     void anEmptyNodeThatADrainCountsOnIsNotDrainedToo() {
         start(3, 1);
         Controller controller = new Controller(cluster.layout, settings, new Random(1), 0);
-        Member.Builder joining = Member.newBuilder().setAddress("n4:7400").setMachine("fourth");
+        Member.Builder joining =
+                Member.newBuilder().setAddress("n4:7400").setMachine("fourth").setFeatureLevel(FeatureLevel.SUPPORTED);
         controller.onReport(Report.newBuilder().setMember(joining).build(), 0);
         controller.onReport(
                 Report.newBuilder()

@@ -1,5 +1,6 @@
 package io.lhstore.transport;
 
+import com.google.protobuf.UnknownFieldSet;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Frame;
 import io.netty.buffer.ByteBuf;
@@ -72,10 +73,19 @@ public final class FrameDecoder extends ByteToMessageDecoder {
             if (!PartCount.isWithinLimit(bytes, length)) {
                 throw fail("a frame has more than " + PartCount.LIMIT + " parts");
             }
-            out.add(Frame.parser().parseFrom(bytes, 0, length));
+            out.add(withoutOwnUnknownFields(Frame.parser().parseFrom(bytes, 0, length)));
         } catch (IOException e) {
             throw fail("a frame is malformed: " + e.getMessage());
         }
+    }
+
+    /** The messages inside keep theirs, since they may be forwarded. A frame never is. */
+    private static Frame withoutOwnUnknownFields(Frame frame) {
+        return frame.getUnknownFields().isEmpty()
+                ? frame
+                : frame.toBuilder()
+                        .setUnknownFields(UnknownFieldSet.getDefaultInstance())
+                        .build();
     }
 
     private CorruptedFrameException fail(String reason) {

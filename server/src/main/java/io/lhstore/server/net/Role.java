@@ -35,7 +35,6 @@ public enum Role {
         Frame plain = Frame.newBuilder()
                 .setCluster(frame.getCluster())
                 .addAllRequests(frame.getRequestsList())
-                .setUnknownFields(frame.getUnknownFields())
                 .build();
         return plain.getSerializedSize() == frame.getSerializedSize()
                 && frame.getRequestsList().stream().allMatch(request -> request.getForwards() == 0);
