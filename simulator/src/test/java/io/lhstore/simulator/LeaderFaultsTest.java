@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.client.UnavailableException;
+import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.RaftMessage.Kind;
@@ -140,6 +141,29 @@ class LeaderFaultsTest extends Script {
         leader(Groups.ORACLE).clock().shiftWall(10 * 3_600_000);
         seconds(30);
 
+        assertThat(await(on(holder, () -> txn.get(List.of("k/"))))).containsEntry("k/", "old");
+    }
+
+    @Test
+    void anOpenSnapshotOutlastsAFailoverHoweverShortTheRetention() {
+        retentionMillis = 300;
+        settings = settings.with(Setting.FENCE_MILLIS, 300);
+        start(3, 1);
+        put("k/", "old");
+        Client holder = client();
+        Recorded txn = begin(holder);
+        put("k/", "new");
+        seconds(3);
+
+        // Its next report is late, though well within the time for which the last one counts.
+        Hold<Request> reports = hold(Request.class, Request::hasTimestamps).from(holder.port);
+        Host oracle = leader(Groups.ORACLE);
+        oracle.crash();
+        seconds(2);
+        oracle.start();
+        seconds(4);
+        reports.release();
+        seconds(15);
         assertThat(await(on(holder, () -> txn.get(List.of("k/"))))).containsEntry("k/", "old");
     }
 

@@ -78,6 +78,11 @@ final class Calls {
         send(call, router.choose(call));
     }
 
+    /** 0 until a node has answered. */
+    long cluster() {
+        return cluster;
+    }
+
     int pending() {
         return pending.size();
     }

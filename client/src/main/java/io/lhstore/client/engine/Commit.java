@@ -97,7 +97,7 @@ final class Commit {
     }
 
     Handle handle() {
-        return new Handle(start, key(0));
+        return new Handle(engine.calls.cluster(), start, key(0));
     }
 
     /** The key whose prewrite met a conflict, if one did. */

@@ -139,11 +139,18 @@ public final class Engine {
         Handle parsed = Handle.parse(handle);
         Request.Builder check = request(parsed.primary(), parsed.start())
                 .setCheck(Request.Check.newBuilder().setAbort(Request.Check.Abort.ALWAYS));
-        return call(check, deadline()).thenApply(response -> switch (response.getCode()) {
-            case OK -> new Outcome(true, response.getTimestamp());
-            case ROLLED_BACK -> new Outcome(false, 0);
-            default -> throw failure(response);
-        });
+        long deadline = deadline();
+        // Any answer says which cluster this is.
+        return oracle.timestamp(deadline)
+                .thenCompose(answered -> {
+                    parsed.requireCluster(calls.cluster());
+                    return call(check, deadline);
+                })
+                .thenApply(response -> switch (response.getCode()) {
+                    case OK -> new Outcome(true, response.getTimestamp());
+                    case ROLLED_BACK -> new Outcome(false, 0);
+                    default -> throw failure(response);
+                });
     }
 
     /** Sends any request, with the usual retries: to the address if there is one, else by its key, else anywhere. */

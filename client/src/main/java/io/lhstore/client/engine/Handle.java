@@ -4,23 +4,45 @@ import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
 import java.nio.ByteBuffer;
 import java.util.Base64;
+import java.util.zip.CRC32C;
 
-/** Names a transaction to its primary. As text, it can be stored and used by another process. */
-record Handle(long start, ByteString primary) {
+/**
+ * Names a transaction to its primary. As text, it can be stored and used by another process. A primary says "not
+ * committed" of any transaction that it doesn't know, so the text has a checksum and names its cluster.
+ */
+record Handle(long cluster, long start, ByteString primary) {
+    private static final byte FORMAT = 2;
+    private static final int HEADER_BYTES = 1 + Integer.BYTES + 2 * Long.BYTES;
+
     static Handle parse(String text) {
-        ByteBuffer bytes = ByteBuffer.wrap(Base64.getUrlDecoder().decode(text));
-        if (bytes.remaining() > Long.BYTES) {
-            Handle handle = new Handle(bytes.getLong(), ByteString.copyFrom(bytes));
-            if (Keys.isValid(handle.primary)) {
-                return handle;
+        String whole = text.strip();
+        // The decoder's own error would not say what is wrong.
+        if (whole.matches("[\\w-]*") && whole.length() % 4 != 1) {
+            ByteBuffer bytes = ByteBuffer.wrap(Base64.getUrlDecoder().decode(whole));
+            if (bytes.remaining() > HEADER_BYTES) {
+                bytes.position(1 + Integer.BYTES);
+                Handle handle = new Handle(bytes.getLong(), bytes.getLong(), ByteString.copyFrom(bytes));
+                if (handle.text().equals(whole) && Keys.isValid(handle.primary)) {
+                    return handle;
+                }
             }
         }
-        throw new IllegalArgumentException("not the handle of a commit: " + text);
+        throw new IllegalArgumentException("not the whole handle of a commit: " + text);
+    }
+
+    void requireCluster(long asked) {
+        if (asked != cluster) {
+            throw new IllegalArgumentException("the handle is from another cluster, or from before a restore,"
+                    + " so this cluster can't tell whether it committed");
+        }
     }
 
     String text() {
-        ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES + primary.size()).putLong(start);
-        primary.copyTo(bytes);
+        ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + primary.size());
+        primary.copyTo(bytes.put(FORMAT).putInt(0).putLong(cluster).putLong(start));
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes.array());
+        bytes.putInt(1, (int) checksum.getValue());
         return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes.array());
     }
 }

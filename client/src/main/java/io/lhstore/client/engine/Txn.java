@@ -8,8 +8,10 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -26,7 +28,7 @@ public final class Txn {
 
     private final Turns turns;
     /** Keys that it read while others were queueing to write them. */
-    private final List<ByteString> contended = new ArrayList<>();
+    private final Set<ByteString> contended = new LinkedHashSet<>();
 
     private @Nullable CompletableFuture<Long> start;
     private @Nullable Commit commit;
@@ -76,7 +78,7 @@ public final class Txn {
             if (response.hasValue()) {
                 values.set(index, Optional.of(response.getValue()));
             }
-            if (response.getContended()) {
+            if (response.getContended() && attempts != null) {
                 contended.add(keys.get(index));
             }
             return readFailure(response);

@@ -78,10 +78,35 @@ class CommitTest {
 
         Script other = new Script();
         CompletableFuture<Outcome> outcome = other.engine.outcome(unknown.handle());
+        other.issueTimestamps();
         other.answer(other.expectOne("1 check a"), Response.newBuilder().setTimestamp(timestamp));
         assertThat(outcome).isCompletedWithValue(new Outcome(true, timestamp));
-        assertThatThrownBy(() -> other.engine.outcome(unknown.handle().substring(4)))
-                .isInstanceOf(IllegalArgumentException.class);
+    }
+
+    @Test
+    void aHandleThatIsCutShortOrChangedIsRefused() {
+        var unused = txn.commit(writes("a row with a long name"));
+        script.issueTimestamps();
+        String handle = txn.handle().orElseThrow();
+        for (int i = 0; i < handle.length(); i++) {
+            String cut = handle.substring(0, i);
+            String changed = cut + (handle.charAt(i) == 'A' ? 'B' : 'A') + handle.substring(i + 1);
+            for (String wrong : List.of(cut, changed, handle.substring(i + 1), cut + '?' + handle.substring(i))) {
+                assertThatThrownBy(() -> script.engine.outcome(wrong)).hasMessageContaining("not the whole handle");
+            }
+        }
+        assertThat(script.engine.outcome(handle + "\r\n")).isNotDone();
+    }
+
+    @Test
+    void aHandleFromAnotherClusterIsRefusedBeforeAnyPrimaryIsAsked() {
+        String handle = new Handle(script.cluster + 1, 50, Script.key("a")).text();
+        CompletableFuture<Outcome> outcome = script.engine.outcome(handle);
+        script.issueTimestamps();
+        script.expect();
+        assertThat(failureOf(outcome))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining("another cluster");
     }
 
     @ParameterizedTest

@@ -28,7 +28,10 @@ public final class OracleService implements Service {
     private final Context context;
     private final long lead;
     private final Skips skips;
-    private final long servingSince;
+
+    /** By then, clients have repeated what they told the last leader of their snapshots. */
+    private final long informedAt;
+
     private final Queue<Call> confirmed = new ArrayDeque<>();
     private long next;
     private long proposedCeiling;
@@ -51,18 +54,18 @@ public final class OracleService implements Service {
             // The last leader may have used none of what it had reserved.
             skips.add(oracle.ceiling() - lead, oracle.ceiling());
         }
-        servingSince = context.now();
-        tickedAt = servingSince;
+        informedAt = context.now() + (oracle.ceiling() == 0 ? 0 : Limits.SNAPSHOT_HOLD_MILLIS);
+        tickedAt = context.now();
         next = Math.max(1, oracle.ceiling());
         tick();
     }
 
     /** Nothing below this need be kept, or 0 while clients may not yet have told this leader of their snapshots. */
     public long collectable() {
-        long retention = context.layout.parameters().getRetentionMillis();
-        if (context.now() - servingSince < Math.min(retention, Limits.SNAPSHOT_HOLD_MILLIS)) {
+        if (context.now() < informedAt) {
             return 0;
         }
+        long retention = context.layout.parameters().getRetentionMillis();
         // The next leader starts at the applied ceiling, which must not be too old already.
         long newest = Math.min(next, oracle.ceiling());
         long longestHold =
@@ -95,6 +98,7 @@ public final class OracleService implements Service {
             heldBefore = held;
             held = Long.MAX_VALUE;
         }
+        confirmed.removeIf(Call::isAnswered);
         issue();
     }
 

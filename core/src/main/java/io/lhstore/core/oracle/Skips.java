@@ -9,13 +9,20 @@ import java.util.List;
  * none passed in these.
  */
 final class Skips {
+    private static final int MOST = 256;
+
     private final List<Skip> skips;
 
     Skips(List<Skip> inherited) {
         skips = new ArrayList<>(inherited);
     }
 
+    /** While the safe point is stuck, the oldest are merged, which only keeps more history. */
     void add(long from, long to) {
+        if (skips.size() >= MOST) {
+            Skip oldest = skips.removeFirst();
+            skips.set(0, skips.getFirst().toBuilder().setFrom(oldest.getFrom()).build());
+        }
         skips.add(Skip.newBuilder().setFrom(from).setTo(to).build());
     }
 

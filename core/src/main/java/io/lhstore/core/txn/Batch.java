@@ -9,15 +9,23 @@ final class Batch {
     /** Stands for everything before the tenure. */
     static final Batch PAST = past();
 
+    /** Batches are applied and written in the order of their numbers. */
+    final long number;
+
+    final Waiters untilApplied = new Waiters();
+    final Waiters untilWritten = new Waiters();
     Commands.Builder commands = Commands.newBuilder();
     List<Cell> cells = new ArrayList<>();
-    List<Runnable> waiters = new ArrayList<>();
     long bytes;
     boolean applied;
     boolean written;
 
+    Batch(long number) {
+        this.number = number;
+    }
+
     private static Batch past() {
-        Batch past = new Batch();
+        Batch past = new Batch(0);
         past.applied = true;
         past.written = true;
         return past;

@@ -114,7 +114,7 @@ public final class BucketService implements Service {
         if (call.request().getId() == 0) {
             call.reply(Code.OK);
         } else {
-            cells.proposals.afterApplied(batch, () -> call.reply(Code.OK));
+            cells.proposals.afterApplied(batch, call, () -> call.reply(Code.OK));
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.lhstore.core.txn;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.runtime.Call;
 import io.lhstore.protocol.wire.Command;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ final class Cell {
         }
     }
 
+    /** A read of the rows for a writer's call. It may miss what was not written when it began. */
+    record Pin(Call call, long written) {}
+
     /** May be replaced by an equal one. */
     ByteString key;
 
@@ -43,7 +47,7 @@ final class Cell {
 
     /** Run when the lock goes. */
     @Nullable
-    List<Runnable> lockWaiters;
+    Waiters lockWaiters;
 
     /** The last batch that changed the key. */
     Batch lastBatch = Batch.PAST;
@@ -55,13 +59,19 @@ final class Cell {
     @Nullable
     Outcome outcomes;
 
-    /** Reads of the rows in flight for a writer. While there are any, no outcome is forgotten. */
-    int pins;
+    /** Oldest first. */
+    @Nullable
+    List<Pin> pins;
 
     Turns.@Nullable Queue turns;
 
     Cell(ByteString key) {
         this.key = key;
+    }
+
+    /** 0 if there is no lock. */
+    long lockNumber() {
+        return lock == null ? 0 : lock.getLock();
     }
 
     boolean isLockedBy(long start) {
@@ -94,21 +104,24 @@ final class Cell {
         return outcome;
     }
 
-    void forgetWritten() {
-        if (pins > 0) {
-            return;
+    /** Forgets the outcomes in the batches up to this number, except those that a pinned read may have missed. */
+    void forgetThrough(long written) {
+        if (pins != null) {
+            pins.removeIf(pin -> pin.call.isAnswered());
+            pins = pins.isEmpty() ? null : pins;
         }
-        if (outcomes != null && outcomes.batch.written) {
+        long limit = pins == null ? written : pins.getFirst().written;
+        if (outcomes != null && outcomes.batch.number <= limit) {
             outcomes = null;
         }
         for (Outcome outcome = outcomes; outcome != null; outcome = outcome.older) {
-            if (outcome.older != null && outcome.older.batch.written) {
+            if (outcome.older != null && outcome.older.batch.number <= limit) {
                 outcome.older = null;
             }
         }
     }
 
     boolean isIdle() {
-        return lock == null && outcomes == null && pins == 0 && turns == null;
+        return lock == null && outcomes == null && pins == null && turns == null;
     }
 }

@@ -4,12 +4,12 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.replica.Tenure;
+import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.protocol.wire.Command;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -44,7 +44,7 @@ final class Cells {
         this.tenure = tenure;
         this.recentWrites = recentWrites;
         context = tenure.context();
-        proposals = new Proposals(tenure, this::tidy);
+        proposals = new Proposals(tenure, this::shareBytes, this::tidy);
         turns = new Turns(context, this::tidy);
         inherited = bucket.newest();
         fence = bucket.fence();
@@ -71,10 +71,15 @@ final class Cells {
     }
 
     void tidy(Cell cell) {
-        cell.forgetWritten();
+        cell.forgetThrough(proposals.written());
         if (cell.isIdle()) {
             byKey.remove(cell.key, cell);
         }
+    }
+
+    /** Locks are numbered in the order in which they are taken. */
+    long lastLockNumber() {
+        return lastLockNumber;
     }
 
     long fence() {
@@ -99,11 +104,20 @@ final class Cells {
     }
 
     /** Reads a small fact from the rows for a writer. When {@code done} runs, the cell has all that the read may have missed. */
-    <T> void readPinned(Cell cell, Function<Rows, T> read, Consumer<T> done) {
-        cell.pins++;
+    <T> void readPinned(Cell cell, Call call, Function<Rows, T> read, Consumer<T> done) {
+        Cell.Pin pin = new Cell.Pin(call, proposals.written());
+        if (cell.pins == null) {
+            cell.pins = new ArrayList<>();
+        }
+        cell.pins.add(pin);
         tenure.read(read, _ -> 0, result -> {
-            done.accept(result);
-            cell.pins--;
+            // The pin of a call that was answered meanwhile has kept nothing.
+            if (!call.isAnswered()) {
+                done.accept(result);
+            }
+            if (cell.pins != null) {
+                cell.pins.remove(pin);
+            }
             tidy(cell);
         });
     }
@@ -113,16 +127,13 @@ final class Cells {
         cell.lock = lock;
         cell.lockedAt = context.now();
         cell.lockBatch = proposals.add(lock, cell);
-        if (bucket.lockBytes() + proposals.unappliedBytes() >= MANY_LOCK_BYTES) {
-            proposals.afterApplied(cell.lockBatch, () -> shareBytes(cell, lock.getLock()));
-        }
         return cell.lockBatch;
     }
 
     /** The log entry has a copy of the request's bytes, and the node's limit on locks counts only one. */
-    private void shareBytes(Cell cell, long lockNumber) {
-        if (cell.lock != null && cell.lock.getLock() == lockNumber) {
-            cell.lock = Objects.requireNonNullElse(bucket.findLock(lockNumber), cell.lock);
+    private void shareBytes(Cell cell) {
+        if (cell.lock != null && cell.lockBatch.applied && bucket.lockBytes() >= MANY_LOCK_BYTES) {
+            cell.lock = Objects.requireNonNullElse(bucket.findLock(cell.lock.getLock()), cell.lock);
             byKey.remove(cell.key);
             cell.key = cell.lock.getKey();
             byKey.put(cell.key, cell);
@@ -146,11 +157,11 @@ final class Cells {
         return conclude(cell, command, start, 0, null, deciding);
     }
 
-    void afterUnlock(Cell cell, Runnable action) {
+    void afterUnlock(Cell cell, Call call, Runnable action) {
         if (cell.lockWaiters == null) {
-            cell.lockWaiters = new ArrayList<>();
+            cell.lockWaiters = new Waiters();
         }
-        cell.lockWaiters.add(action);
+        cell.lockWaiters.add(call, action);
         cell.wanted = true;
     }
 
@@ -166,12 +177,12 @@ final class Cells {
             cell.decidingBatch = batch;
         }
         if (cell.isLockedBy(start)) {
-            List<Runnable> waiters = cell.lockWaiters;
+            Waiters waiters = cell.lockWaiters;
             cell.lock = null;
             cell.lockWaiters = null;
             cell.wanted = false;
             if (waiters != null) {
-                waiters.forEach(Runnable::run);
+                waiters.release();
             }
             turns.unlocked(cell);
         }

@@ -77,7 +77,7 @@ final class Gets {
                 readRows();
             } else if (cell.blocks(snapshot)) {
                 context.count(Counter.LOCK_WAITS);
-                cells.afterUnlock(cell, () -> awaitDecision(cell));
+                cells.afterUnlock(cell, call, () -> awaitDecision(cell));
             } else {
                 awaitDecision(cell);
             }
@@ -85,7 +85,7 @@ final class Gets {
 
         /** The cell stays in use until the batch that changed it is written. */
         private void awaitDecision(Cell cell) {
-            cells.proposals.afterApplied(cell.decidingBatch, () -> {
+            cells.proposals.afterApplied(cell.decidingBatch, call, () -> {
                 contended = Turns.isContended(cell);
                 Cell.Outcome version = cell.versionBelow(snapshot);
                 if (version != null) {

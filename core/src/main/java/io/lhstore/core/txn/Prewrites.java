@@ -66,15 +66,15 @@ final class Prewrites {
         Request request = call.request();
         long start = request.getTimestamp();
         if (cell.isLockedBy(start)) {
-            cells.proposals.afterApplied(cell.lockBatch, () -> call.reply(Code.OK));
+            cells.proposals.afterApplied(cell.lockBatch, call, () -> call.reply(Code.OK));
         } else if (SafePoint.refuses(call, Math.max(cells.fence(), context.safePoint()), context)) {
             return;
         } else if (conflictsInMemory(cell, request)) {
             cell.wanted |= cell.lock != null;
-            cells.proposals.afterApplied(cell.lastBatch, () -> refuse(call));
+            cells.proposals.afterApplied(cell.lastBatch, call, () -> refuse(call));
         } else if (!rowsAgree && cells.mayHaveChangedSince(cell.key, start)) {
             context.count(Counter.DISK_CONFLICT_CHECKS);
-            cells.readPinned(cell, rows -> rows.conflicts(cell.key, start), conflict -> {
+            cells.readPinned(cell, call, rows -> rows.conflicts(cell.key, start), conflict -> {
                 if (conflict) {
                     refuse(call);
                 } else {
@@ -82,7 +82,7 @@ final class Prewrites {
                 }
             });
         } else {
-            cells.proposals.afterApplied(cells.lock(cell, lockFor(request)), () -> call.reply(Code.OK));
+            cells.proposals.afterApplied(cells.lock(cell, lockFor(request)), call, () -> call.reply(Code.OK));
         }
     }
 

@@ -61,7 +61,7 @@ final class Primaries {
             tell(call, known.batch, known.commit == 0 ? Rows.ROLLED_BACK : known.commit);
         } else if (!notInRows && cells.mayHaveChangedSince(cell.key, start)) {
             context.count(Counter.DISK_OUTCOME_CHECKS);
-            cells.readPinned(cell, rows -> rows.outcome(cell.key, start), outcome -> {
+            cells.readPinned(cell, call, rows -> rows.outcome(cell.key, start), outcome -> {
                 if (outcome == Rows.NO_OUTCOME) {
                     attempt(call, cell, true);
                 } else {
@@ -89,7 +89,7 @@ final class Primaries {
             context.count(Counter.LOCKS_EXPIRED);
             abort(call, cell);
         } else {
-            cells.proposals.afterApplied(cell.lockBatch, () -> call.reply(Code.UNDECIDED));
+            cells.proposals.afterApplied(cell.lockBatch, call, () -> call.reply(Code.UNDECIDED));
         }
     }
 
@@ -119,6 +119,7 @@ final class Primaries {
     private void tell(Call call, Batch batch, long outcome) {
         cells.proposals.afterApplied(
                 batch,
+                call,
                 () -> call.reply(
                         outcome == Rows.ROLLED_BACK
                                 ? Response.newBuilder().setCode(Code.ROLLED_BACK)

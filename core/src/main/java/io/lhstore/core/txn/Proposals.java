@@ -1,6 +1,7 @@
 package io.lhstore.core.txn;
 
 import io.lhstore.core.replica.Tenure;
+import io.lhstore.core.runtime.Call;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Commands;
@@ -16,12 +17,16 @@ final class Proposals {
     private static final Commands.Builder SPENT = Commands.newBuilder();
 
     private final Tenure tenure;
+    private final Consumer<Cell> onApplied;
     private final Consumer<Cell> onWritten;
     private final long batchBytes;
     private @Nullable Batch open;
     private long unappliedBytes;
+    private long opened;
+    private long written;
 
-    Proposals(Tenure tenure, Consumer<Cell> onWritten) {
+    Proposals(Tenure tenure, Consumer<Cell> onApplied, Consumer<Cell> onWritten) {
+        this.onApplied = onApplied;
         this.tenure = tenure;
         this.onWritten = onWritten;
         batchBytes = tenure.context().settings.get(Setting.BATCH_BYTES);
@@ -32,7 +37,7 @@ final class Proposals {
             flush(true);
         }
         if (open == null) {
-            open = new Batch();
+            open = new Batch(++opened);
         }
         open.commands.addCommands(command);
         open.bytes += command.getSerializedSize();
@@ -44,13 +49,30 @@ final class Proposals {
         return open;
     }
 
-    void afterApplied(Batch batch, Runnable action) {
+    void afterApplied(Batch batch, Call call, Runnable action) {
         if (batch.applied) {
             action.run();
         } else {
-            batch.waiters.add(action);
+            batch.untilApplied.add(call, action);
             tenure.wake();
         }
+    }
+
+    /** Runs the action once the rows show the batch. */
+    void afterWritten(Batch batch, Call call, Runnable action) {
+        afterApplied(batch, call, () -> {
+            if (batch.written) {
+                action.run();
+            } else {
+                batch.untilWritten.add(call, action);
+                tenure.context().rows.writeSoon();
+            }
+        });
+    }
+
+    /** The rows show the batches up to this number. */
+    long written() {
+        return written;
     }
 
     long unappliedBytes() {
@@ -59,7 +81,7 @@ final class Proposals {
 
     void flush(boolean all) {
         Batch batch = open;
-        if (batch != null && (all || !batch.waiters.isEmpty())) {
+        if (batch != null && (all || !batch.untilApplied.isEmpty())) {
             open = null;
             tenure.propose(batch.commands.build().toByteString(), () -> applied(batch));
             // Cells keep their last batch, and must not keep its values or each other.
@@ -72,10 +94,12 @@ final class Proposals {
         unappliedBytes -= batch.bytes;
         tenure.afterWritten(() -> {
             batch.written = true;
+            written = batch.number;
             batch.cells.forEach(onWritten);
             batch.cells = List.of();
+            batch.untilWritten.release();
         });
-        batch.waiters.forEach(Runnable::run);
-        batch.waiters = List.of();
+        batch.cells.forEach(onApplied);
+        batch.untilApplied.release();
     }
 }

@@ -38,6 +38,10 @@ final class Resolver {
     void sweep() {
         Map<Long, List<Cell>> found = new HashMap<>();
         for (Cell cell : cells.all()) {
+            if (cell.lockWaiters != null) {
+                cell.lockWaiters.dropAnswered();
+            }
+            Turns.dropAnswered(cell);
             Command lock = cell.lock;
             long age = context.now() - cell.lockedAt;
             if (lock != null && isDue(cell, age) && !asking.containsKey(lock.getStart())) {

@@ -12,8 +12,6 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -58,39 +56,42 @@ public final class Scans {
 
     void serve(Call call) {
         context.count(Counter.SCANS);
-        tenure.confirm(() -> awaitLocks(call));
+        tenure.confirm(() -> awaitLocks(call, cells.lastLockNumber()));
     }
 
-    private void awaitLocks(Call call) {
+    /**
+     * Waits for one lock at a time, so that a call holds one place however many are in its way. It picks the newest,
+     * which tends to go last. A lock numbered above {@code lastLock} will commit above the snapshot.
+     */
+    private void awaitLocks(Call call, long lastLock) {
         Request request = call.request();
-        List<Cell> unsettled = new ArrayList<>();
+        Cell locked = null;
+        Batch newest = Batch.PAST;
         for (Cell cell : cells.all()) {
-            if ((cell.outcomes != null || cell.blocks(request.getTimestamp()))
-                    && cell.key.startsWith(request.getScan().getPrefix())
-                    && Keys.ORDER.compare(cell.key, request.getKey()) >= 0) {
-                unsettled.add(cell);
+            boolean blocks = cell.blocks(request.getTimestamp()) && cell.lockNumber() <= lastLock;
+            if ((blocks || cell.outcomes != null) && isWithin(request, cell.key)) {
+                if (blocks && (locked == null || cell.lockNumber() > locked.lockNumber())) {
+                    locked = cell;
+                }
+                if (cell.outcomes != null && cell.outcomes.batch.number > newest.number) {
+                    newest = cell.outcomes.batch;
+                }
             }
         }
-        if (unsettled.isEmpty()) {
-            read(call);
+        if (locked == null) {
+            cells.proposals.afterWritten(newest, call, () -> read(call));
             return;
         }
-        int[] waiting = {unsettled.size()};
-        Runnable settled = () -> {
-            if (--waiting[0] == 0) {
-                tenure.afterWritten(() -> read(call));
-                context.rows.writeSoon();
-            }
-        };
-        for (Cell cell : unsettled) {
-            Runnable awaitApply = () -> cells.proposals.afterApplied(cell.lastBatch, settled);
-            if (cell.blocks(request.getTimestamp())) {
-                context.count(Counter.LOCK_WAITS);
-                cells.afterUnlock(cell, awaitApply);
-            } else {
-                awaitApply.run();
-            }
-        }
+        context.count(Counter.LOCK_WAITS);
+        Cell awaited = locked;
+        cells.afterUnlock(
+                awaited,
+                call,
+                () -> cells.proposals.afterApplied(awaited.lastBatch, call, () -> awaitLocks(call, lastLock)));
+    }
+
+    private static boolean isWithin(Request scan, ByteString key) {
+        return key.startsWith(scan.getScan().getPrefix()) && Keys.ORDER.compare(key, scan.getKey()) >= 0;
     }
 
     private void read(Call call) {

@@ -75,6 +75,13 @@ final class Turns {
         return cell.turns != null && cell.turns.holder != 0 && ticket == 0;
     }
 
+    /** Asking again keeps the place, since that goes by the ticket. */
+    static void dropAnswered(Cell cell) {
+        if (cell.turns != null) {
+            cell.turns.waiting.values().removeIf(waiter -> waiter.call.isAnswered());
+        }
+    }
+
     static boolean isContended(Cell cell) {
         return cell.turns != null && (cell.turns.holder != 0 || !cell.turns.waiting.isEmpty());
     }
