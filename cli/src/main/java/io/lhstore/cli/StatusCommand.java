@@ -20,6 +20,7 @@ import picocli.CommandLine.Option;
         })
 final class StatusCommand extends AdminCommand {
     private static final int SCREEN_NODES = 24;
+    private static final int SCREEN_SENTENCES = 12;
 
     @Option(names = "--json", description = "Print everything, as JSON.")
     boolean json;
@@ -36,7 +37,8 @@ final class StatusCommand extends AdminCommand {
         } else {
             printSummary(status);
             printNodes(status.nodes());
-            status.problems().forEach(problem -> System.out.println("\n! " + problem));
+            printSentences(status.problems());
+            printSentences(status.holdups());
         }
         return check && !status.healthy() ? Exit.CHECK_FAILED : Exit.DONE;
     }
@@ -74,7 +76,6 @@ final class StatusCommand extends AdminCommand {
         nodes.stream()
                 .sorted(Comparator.comparing(node -> state(node).equals("up")))
                 .limit(SCREEN_NODES)
-                .sorted(Comparator.comparingInt(Status.Node::id))
                 .forEach(node -> table.add(
                         node.id(),
                         node.address(),
@@ -91,9 +92,13 @@ final class StatusCommand extends AdminCommand {
     }
 
     private static String state(Status.Node node) {
-        if (!node.up()) {
-            return "down";
+        return node.trouble().isEmpty() ? node.state() : node.trouble();
+    }
+
+    private static void printSentences(List<String> sentences) {
+        sentences.stream().limit(SCREEN_SENTENCES).forEach(sentence -> System.out.println("\n! " + sentence));
+        if (sentences.size() > SCREEN_SENTENCES) {
+            System.out.printf("%nand %,d more: see --json%n", sentences.size() - SCREEN_SENTENCES);
         }
-        return node.diskFull() ? "disk full" : node.state();
     }
 }

@@ -241,6 +241,14 @@ class ServingTest {
                 .containsPattern("lhstore_log_syncs_total [1-9]")
                 .containsPattern("lhstore_disk_free_bytes [1-9]")
                 .containsPattern("lhstore_disk_work_seconds_count\\{lane=\"log\"} [1-9]");
+        try (var socket = new Socket()) {
+            socket.connect(Address.parse(cluster.address(1)).resolve());
+            socket.getOutputStream().write("HEAD /health HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(UTF_8));
+            assertThat(socket.getInputStream())
+                    .asString(UTF_8)
+                    .startsWith("HTTP/1.1 200")
+                    .endsWith("\r\n\r\n");
+        }
         assertThat(Probe.page(cluster.address(1), "/../pom.xml").statusCode()).isEqualTo(404);
         try (var socket = new Socket()) {
             socket.connect(Address.parse(cluster.address(1)).resolve());

@@ -71,7 +71,7 @@ final class Diagnosis {
                     nodes(refilling) + " started with an empty disk, which is being filled. This needs no action.");
         }
         return new Status(
-                nodes.stream().allMatch(Status.Node::up)
+                nodes.stream().allMatch(node -> node.up() && !hasBadDisk(node.id()))
                         && refilling.isEmpty()
                         && underReplicated == 0
                         && leaderless == 0,
@@ -93,6 +93,7 @@ final class Diagnosis {
                         counters.getOrDefault("forwards_refused_third", 0L)),
                 nodes,
                 problems,
+                holdups(),
                 counters);
     }
 
@@ -126,7 +127,9 @@ final class Diagnosis {
                 .filter(id -> !down.contains(id)
                         && (unproven.contains(id) || led.getAilingList().contains(id)))
                 .toList();
-        int sound = voters.size() - down.size() - behind.size();
+        int sound = (int) voters.stream()
+                .filter(id -> !down.contains(id) && !behind.contains(id) && !hasBadDisk(id))
+                .count();
         int majority = voters.size() / 2 + 1;
         boolean tooFew =
                 Groups.isBucket(group) && voters.size() < layout.parameters().getReplicas();
@@ -140,11 +143,38 @@ final class Diagnosis {
         if (leader == 0) {
             leaderless++;
             note(outages, whyNoLeader(group, voters, down, unproven), group);
-        } else if (!behind.isEmpty()) {
+        } else if (Groups.isBucket(group) && sound < majority && voters.stream().anyMatch(this::hasFullDisk)) {
+            note(
+                    outages,
+                    "taking only deletions, since too few replicas have room. Free some space or add nodes.",
+                    group);
+        } else if (behind.stream().anyMatch(id -> !hasBadDisk(id))) {
             note(weaknesses, "catching up on " + nodes(behind) + ". This needs no action.", group);
         } else if (tooFew) {
             note(weaknesses, "too few replicas. Add a node if this lasts.", group);
         }
+    }
+
+    private boolean hasFullDisk(int node) {
+        NodeInfo info = survey.info(node);
+        return info != null && info.getDiskFull();
+    }
+
+    private boolean hasBadDisk(int node) {
+        NodeInfo info = survey.info(node);
+        return info != null && (info.getDiskFull() || info.getCondition().getDiskStuck());
+    }
+
+    private List<String> holdups() {
+        return survey.infos().stream()
+                .flatMap(info -> info.getCondition().getHoldupsList().stream())
+                .map(holdup -> String.format(
+                        Locale.ROOT,
+                        "%s has stood still for %d s: %s.",
+                        holdup.getWork().name().toLowerCase(Locale.ROOT).replace('_', '-'),
+                        holdup.getMillis() / 1000,
+                        holdup.getCause()))
+                .toList();
     }
 
     private boolean isUnproven(int group, int node) {
@@ -192,6 +222,7 @@ final class Diagnosis {
                 member.getRole().name().toLowerCase(Locale.ROOT),
                 member.getState().name().toLowerCase(Locale.ROOT),
                 answer != null,
+                answer == null ? "down" : NodeTrouble.name(answer),
                 answer != null ? info.getReplicaCount() : placedBuckets.getOrDefault(member.getId(), 0),
                 info.getLeaderCount(),
                 info.getBytes(),
@@ -201,8 +232,8 @@ final class Diagnosis {
 
     private void describe(Status.Node node, List<String> problems) {
         String name = "node " + node.id() + " (" + node.address() + ")";
-        if (node.diskFull()) {
-            problems.add(name + " has a full disk and refuses writes. Free some space or add a node.");
+        if (node.up() && !node.trouble().isEmpty()) {
+            problems.add(name + " " + NodeTrouble.advice(node.trouble()));
         } else if (!node.up() && survey.answers().infos().containsKey(node.address())) {
             problems.add(name + " answers, but not as a member. If it has an empty disk, check its --join addresses.");
         } else if (!node.up() && leaderless > 0) {

@@ -6,7 +6,7 @@ import java.util.Map;
 /**
  * The state of a cluster, as its nodes report it.
  *
- * @param healthy every node is up, and every group has a leader and all its replicas, proven
+ * @param healthy every node is up with a disk that takes writes, and every group has a leader and all its replicas, proven
  * @param replicas the number that each bucket should have
  * @param underReplicated groups with a replica that is missing, silent, unproven or catching up
  * @param leaderless groups that serve nothing just now
@@ -15,6 +15,7 @@ import java.util.Map;
  * @param oracleLeader a node id, or 0
  * @param controlLeader a node id, or 0
  * @param problems what is wrong and what to do, in plain words
+ * @param holdups the background work that stands still (clean-up, splits, repair, a drain), each with its cause
  * @param counters the sums over the nodes that are up, since each one started
  */
 public record Status(
@@ -34,6 +35,7 @@ public record Status(
         Forwards forwards,
         List<Node> nodes,
         List<String> problems,
+        List<String> holdups,
         Map<String, Long> counters) {
 
     /** Requests that took one forward, took two, or were sent back because they needed a third. */
@@ -45,6 +47,7 @@ public record Status(
      * @param role any, control or relay
      * @param state what the placement table says: up, down or draining
      * @param up whether it answered just now
+     * @param trouble down, disk full or disk stuck; empty if there is none
      * @param replicas of buckets; for a node that is not up, as the table has them
      */
     public record Node(
@@ -55,6 +58,7 @@ public record Status(
             String role,
             String state,
             boolean up,
+            String trouble,
             int replicas,
             int leaders,
             long bytes,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.wire.Configuration;
+import io.lhstore.protocol.wire.Holdup;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Parameters;
@@ -50,6 +51,38 @@ class DiagnosisTest {
     void aSoundClusterMayLoseOneNode() {
         assertThat(status()).returns(true, Status::healthy).returns(1, Status::mayFail);
         assertThat(status().problems()).isEmpty();
+    }
+
+    @Test
+    void aFullDiskIsUnhealthyAndNoMargin() {
+        nodes.get(4).setDiskFull(true);
+
+        assertThat(status()).returns(false, Status::healthy).returns(0, Status::mayFail);
+        assertThat(status().problems()).singleElement().asString().startsWith("node 4 (n4) has a full disk");
+
+        nodes.get(5).setDiskFull(true);
+
+        assertThat(status().problems().get(0)).startsWith("bucket 0: taking only deletions");
+    }
+
+    @Test
+    void aStuckDiskIsUnhealthy() {
+        nodes.get(2).getConditionBuilder().setDiskStuck(true);
+
+        assertThat(status().healthy()).isFalse();
+        assertThat(status().nodes().get(1).trouble()).isEqualTo("disk stuck");
+    }
+
+    @Test
+    void workThatStandsStillIsNamedWithItsCause() {
+        nodes.get(1)
+                .getConditionBuilder()
+                .addHoldupsBuilder()
+                .setWork(Holdup.Work.CLEAN_UP)
+                .setMillis(12_345)
+                .setCause("the oracle has no leader");
+
+        assertThat(status().holdups()).containsExactly("clean-up has stood still for 12 s: the oracle has no leader.");
     }
 
     @Test

@@ -64,9 +64,9 @@ public final class Node {
         Directory directory = new Directory(context, replicas);
         router = new Router(context, replicas, directory, admission);
         membership = new Membership(self, seeds, context, replicas);
-        reporter = new Reporter(context, replicas, membership, directory, router, admission);
+        reporter = new Reporter(context, replicas, membership, directory, router);
         checkpoints = new Checkpoints(context, environment, replicas, membership);
-        upkeep = new Upkeep(context, replicas, admission, environment.log());
+        upkeep = new Upkeep(context, replicas, environment.log());
         lockMemory = new LockMemory(context, replicas);
         checkpoints.recover();
         if (settings.isOn(Setting.TRUST_DISK)) {
@@ -140,7 +140,8 @@ public final class Node {
                 .setCluster(context.layout.parameters().getCluster())
                 .setTableVersion(context.layout.version())
                 .setRefilling(membership.isRefilling())
-                .setDiskFull(admission.isDiskFull())
+                .setDiskFull(context.disk.isFull())
+                .setCondition(reporter.condition())
                 .setLogBytes(checkpoints.logBytes())
                 .setSafePoint(context.safePoint())
                 .putAllCounters(context.counters.byName());
@@ -155,7 +156,7 @@ public final class Node {
                 .setFrom(context.self())
                 .setBuckets(context.layout.buckets())
                 .setTableVersion(context.layout.version())
-                .setDiskFull(admission.isDiskFull())
+                .setDiskFull(context.disk.isFull())
                 .setLockCutoff(context.peers.lockCutoff(context.self()))
                 .setStrained(admission.isStrained() || replicas.isSettling())
                 .setHurried(context.hurry.isOn());
@@ -170,7 +171,7 @@ public final class Node {
             switch (message.getKindCase()) {
                 case REPORT -> reporter.onReport(message.getReport());
                 case DIRECTIVE -> reporter.onDirective(message.getDirective());
-                case SNAPSHOT_PART -> replicas.receive(from, message.getSnapshotPart(), admission.isDiskFull());
+                case SNAPSHOT_PART -> replicas.receive(from, message.getSnapshotPart(), context.disk.isFull());
                 case SNAPSHOT_ACK -> replicas.receive(message.getSnapshotAck());
                 case JOIN, WELCOME, KIND_NOT_SET -> {}
             }

@@ -6,7 +6,6 @@ import io.lhstore.core.oracle.OracleService;
 import io.lhstore.core.replica.Machine;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
-import io.lhstore.core.routing.Admission;
 import io.lhstore.core.routing.Directory;
 import io.lhstore.core.routing.Router;
 import io.lhstore.core.runtime.Context;
@@ -14,6 +13,7 @@ import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.Condition;
 import io.lhstore.protocol.wire.Directive;
 import io.lhstore.protocol.wire.GroupFact;
 import io.lhstore.protocol.wire.LogPoint;
@@ -21,6 +21,7 @@ import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.Report;
+import io.lhstore.protocol.wire.Vitals;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,26 +40,19 @@ final class Reporter {
     private final Membership membership;
     private final Directory directory;
     private final Router router;
-    private final Admission admission;
     private final Period period;
     private final Map<Integer, GroupFact> told = new HashMap<>();
     private long controlTerm;
     private int reports;
     private int unanswered;
+    private boolean oracleSilent;
 
-    Reporter(
-            Context context,
-            Replicas replicas,
-            Membership membership,
-            Directory directory,
-            Router router,
-            Admission admission) {
+    Reporter(Context context, Replicas replicas, Membership membership, Directory directory, Router router) {
         this.context = context;
         this.replicas = replicas;
         this.membership = membership;
         this.directory = directory;
         this.router = router;
-        this.admission = admission;
         period = context.every(Setting.REPORT_MILLIS);
     }
 
@@ -76,6 +70,18 @@ final class Reporter {
         if (control() != null && reports % ROTATION == 0) {
             membership.inviteSilentMember();
         }
+    }
+
+    Condition condition() {
+        ControlService control = control();
+        boolean controlSilent =
+                unanswered * context.settings.get(Setting.REPORT_MILLIS) > context.settings.get(Setting.DOWN_MILLIS);
+        return Condition.newBuilder()
+                .setDiskStuck(context.disk.isStuck())
+                .setControlSilent(controlSilent)
+                .setOracleSilent(oracleSilent && !controlSilent)
+                .addAllHoldups(control == null ? List.of() : control.holdups())
+                .build();
     }
 
     /** Asks the control group for an id for a new node, which goes on asking until the table has it. */
@@ -97,6 +103,7 @@ final class Reporter {
         Directive.Builder directive = Directive.newBuilder()
                 .setLeader(replica == null ? 0 : replica.raft().leaderId())
                 .setTerm(control == null ? 0 : control.id())
+                .setOracleSilent(control != null && control.isOracleSilent())
                 .setOldestView(control == null ? 0 : control.oldestView());
         Layout layout = control == null ? context.layout : control.layout();
         if (layout.version() > report.getTableVersion()) {
@@ -116,6 +123,7 @@ final class Reporter {
         context.peers.hearOldestView(directive.getOldestView());
         if (directive.getTerm() != 0) {
             unanswered = 0;
+            oracleSilent = directive.getOracleSilent();
             if (directive.getTerm() != controlTerm) {
                 controlTerm = directive.getTerm();
                 told.clear();
@@ -155,7 +163,9 @@ final class Reporter {
                 .setMember(membership.self())
                 .setTableVersion(context.layout.version())
                 .setOldestView(router.oldestView())
-                .setDiskFull(admission.isDiskFull());
+                .setDiskFull(context.disk.isFull())
+                .setVitals(
+                        Vitals.newBuilder().setDiskStuck(context.disk.isStuck()).setDiskTight(context.disk.isTight()));
         for (Replica replica : replicas.all()) {
             report.setBytes(report.getBytes() + replica.bytes());
             Machine machine = replica.machine();
@@ -191,6 +201,7 @@ final class Reporter {
         GroupFact last = told.get(fact.getGroup());
         Placement placement = context.layout.placement(fact.getGroup());
         return last == null
+                || fact.getGroup() == Groups.ORACLE
                 || last.getClean() != fact.getClean()
                 || Math.abs(last.getBytes() - fact.getBytes()) > last.getBytes() / 50
                 || placement == null

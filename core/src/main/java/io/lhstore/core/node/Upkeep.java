@@ -3,7 +3,6 @@ package io.lhstore.core.node;
 import io.lhstore.core.io.Log;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
-import io.lhstore.core.routing.Admission;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Setting;
@@ -17,23 +16,22 @@ final class Upkeep {
 
     private final Context context;
     private final Replicas replicas;
-    private final Admission admission;
     private final Log log;
     private final Period period;
     private int rounds;
     private boolean collecting;
     private boolean measuring;
 
-    Upkeep(Context context, Replicas replicas, Admission admission, Log log) {
+    Upkeep(Context context, Replicas replicas, Log log) {
         this.context = context;
         this.replicas = replicas;
-        this.admission = admission;
         this.log = log;
         period = context.every(Setting.REPORT_MILLIS);
-        admission.observeFreeSpace(log.freeBytes());
+        context.disk.observeFreeSpace(log.freeBytes());
     }
 
     void tick() {
+        context.disk.review();
         if (!period.isDue()) {
             return;
         }
@@ -67,7 +65,7 @@ final class Upkeep {
         measuring = true;
         context.rows.inBulk(rows -> new Measured(log.freeBytes(), rows.sizes(ranges)), (Measured result) -> {
             measuring = false;
-            admission.observeFreeSpace(result.freeBytes);
+            context.disk.observeFreeSpace(result.freeBytes);
             for (int i = 0; i < ranges.size(); i++) {
                 if (ranges.get(i).equals(measured.get(i).range())) {
                     measured.get(i).estimate(result.sizes[i]);

@@ -42,6 +42,8 @@ final class Mover {
         if (isRemoved(replica.group(), standingConfigurationIndex(raft, placement))) {
             context.count(Counter.REPLICAS_DISCARDED);
             replica.discard();
+        } else if (leader != null && escapes(replica, leader, placement)) {
+            return;
         } else if (leader != null
                 && replica.service() != null
                 && leader.mayReconfigure()
@@ -74,8 +76,29 @@ final class Mover {
         return Layout.names(placement, context.self());
     }
 
+    private static List<Integer> wanted(Placement placement) {
+        return placement.getTargetCount() > 0 ? placement.getTargetList() : placement.getReplicasList();
+    }
+
+    /** An unfit node gives up all its groups at once, each to the first voter in the table that can take it. */
+    private boolean escapes(Replica replica, Leader leader, Placement placement) {
+        if (context.fitness.isFit(context.self())) {
+            return false;
+        }
+        for (int node : wanted(placement)) {
+            if (context.fitness.isFit(node)
+                    && leader.isHealthy(node)
+                    && replica.raft().configuration().getVotersList().contains(node)
+                    && !context.peers.isStrained(node, context.now())) {
+                transfer(replica, leader, node);
+                return true;
+            }
+        }
+        return false;
+    }
+
     private void step(Replica replica, Leader leader, Placement placement) {
-        List<Integer> wanted = placement.getTargetCount() > 0 ? placement.getTargetList() : placement.getReplicasList();
+        List<Integer> wanted = wanted(placement);
         List<Integer> voters = replica.raft().configuration().getVotersList();
         List<Integer> learners = replica.raft().configuration().getLearnersList();
         List<Integer> missing = without(wanted, voters);
@@ -91,10 +114,11 @@ final class Mover {
             shrink(replica, leader, placement, wanted);
         } else if (isSplitOrdered(replica, placement)) {
             split(replica);
-        } else if (wanted.getFirst() != context.self()
-                && leader.isHealthy(wanted.getFirst())
-                && isReady(wanted.getFirst(), replica)) {
-            handOver(replica, leader, placement, wanted.getFirst());
+        } else {
+            int preferred = context.fitness.firstFit(wanted);
+            if (preferred != context.self() && leader.isHealthy(preferred) && isReady(preferred, replica)) {
+                handOver(replica, leader, placement, preferred);
+            }
         }
     }
 
@@ -159,7 +183,13 @@ final class Mover {
         if (configuration.getEpoch() < placement.getVersion()) {
             // Else a successor with an older table would hand the group straight back.
             reconfigure(replica, leader, placement, configuration.getVotersList(), List.of());
-        } else if (context.now() >= nextHandOver.get(replica.group()) && !awaitsFence(placement)) {
+        } else if (!awaitsFence(placement)) {
+            transfer(replica, leader, successor);
+        }
+    }
+
+    private void transfer(Replica replica, Leader leader, int successor) {
+        if (context.now() >= nextHandOver.get(replica.group())) {
             nextHandOver.put(replica.group(), context.now() + 3 * context.settings.get(Setting.ELECTION_MILLIS));
             nextBusyHandOver.put(successor, context.now() + context.settings.get(Setting.HEARTBEAT_MILLIS));
             context.count(Counter.LEADER_TRANSFERS);

@@ -18,7 +18,6 @@ public final class Admission {
     private final long warmUpMillis;
     private long requests;
     private long prewriteBytes;
-    private boolean diskFull;
 
     public Admission(Context context) {
         this.context = context;
@@ -27,18 +26,11 @@ public final class Admission {
         warmUpMillis = 3 * context.settings.get(Setting.ELECTION_MILLIS);
     }
 
-    public boolean isDiskFull() {
-        return diskFull;
-    }
-
     /** A new leader serves only once its rows are written, and slowly while its code is cold or old frames fill its sockets. */
     public boolean isStrained() {
         return context.now() < context.clock.resumedAt() + warmUpMillis
+                || !context.fitness.isFit(context.self())
                 || context.backlogBytes() > Math.max(backlogLimit / 16, IDLE_BACKLOG_BYTES);
-    }
-
-    public void observeFreeSpace(long bytes) {
-        diskFull = bytes < context.settings.get(Setting.DISK_RESERVE_BYTES);
     }
 
     /** Counts the call as in progress. If it may not go on, answers it and returns false. */
@@ -64,7 +56,7 @@ public final class Admission {
 
     /** For a call that this node is about to serve itself. */
     boolean hasRoomFor(Call call) {
-        if (diskFull && call.request().hasPrewrite()) {
+        if (context.disk.isFull() && call.request().getPrewrite().hasValue()) {
             context.count(Counter.DISK_FULL_REFUSALS);
             call.reply(Code.DISK_FULL, "the disk of node " + context.self() + " is full: free space or add nodes");
         }

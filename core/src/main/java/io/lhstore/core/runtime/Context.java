@@ -26,6 +26,8 @@ public final class Context {
     public final Layout layout = new Layout();
     public final Peers peers = new Peers();
     public final Queue<Question> questions = new ArrayDeque<>();
+    public final Fitness fitness = new Fitness(this);
+    public final DiskWatch disk;
     public final Hurry hurry;
     public final Outbox outbox;
     public final SharedLog log;
@@ -40,8 +42,10 @@ public final class Context {
         clock = new Clock(settings.get(Setting.HEARTBEAT_MILLIS));
         hurry = new Hurry(clock);
         outbox = new Outbox(environment.network(), layout, counters, settings.get(Setting.REQUEST_LIMIT));
-        log = new SharedLog(environment, settings, clock, counters);
-        rows = new SharedRows(environment, log, settings.get(Setting.BATCH_BYTES));
+        disk = new DiskWatch(environment.workers(), clock, settings);
+        Environment watched = environment.with(disk);
+        log = new SharedLog(watched, settings, clock, counters);
+        rows = new SharedRows(watched, log, settings.get(Setting.BATCH_BYTES));
     }
 
     /** This node's id, or 0 until it is in a cluster. */

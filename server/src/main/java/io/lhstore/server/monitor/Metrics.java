@@ -1,6 +1,8 @@
 package io.lhstore.server.monitor;
 
 import io.lhstore.core.io.Workers.Lane;
+import io.lhstore.protocol.wire.Condition;
+import io.lhstore.protocol.wire.Holdup;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request.OperationCase;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
@@ -8,6 +10,7 @@ import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.model.snapshots.Unit;
@@ -79,6 +82,7 @@ public final class Metrics {
         figures.put("data_bytes", node.getBytes());
         figures.put("log_retained_bytes", node.getLogBytes());
         figures.put("disk_full", node.getDiskFull() ? 1 : 0);
+        figures.put("disk_stuck", node.getCondition().getDiskStuck() ? 1 : 0);
         figures.put("table_version", node.getTableVersion());
         figures.put("loop_stalls_total", stalls.sum());
         addProcess(figures);
@@ -86,8 +90,23 @@ public final class Metrics {
                 .metricSnapshot(turns.collect())
                 .metricSnapshot(work.collect())
                 .metricSnapshot(requests.collect());
+        all.metricSnapshot(holdups(node.getCondition()));
         figures.forEach((name, value) -> all.metricSnapshot(single(PREFIX + name, value.doubleValue())));
         return all.build();
+    }
+
+    private static MetricSnapshot holdups(Condition condition) {
+        GaugeSnapshot.Builder gauge = GaugeSnapshot.builder()
+                .name(PREFIX + "held_up_seconds")
+                .help("Background work that stands still. Only the control group's leader has these.");
+        for (Holdup holdup : condition.getHoldupsList()) {
+            gauge.dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder()
+                    .labels(Labels.of(
+                            "work", holdup.getWork().name().toLowerCase(Locale.ROOT), "cause", holdup.getCause()))
+                    .value(Unit.millisToSeconds(holdup.getMillis()))
+                    .build());
+        }
+        return gauge.build();
     }
 
     private static void addProcess(Map<String, Number> figures) {

@@ -7,7 +7,7 @@ import java.util.Map;
 
 /** A node at one moment. Of the network's and storage's {@code figures}, counters end in {@code _total}. */
 public record Readings(NodeInfo node, Map<String, Long> figures) {
-    /** What is wrong with this node itself. Another node's trouble counts only where it leaves a group leaderless. */
+    /** What keeps this node from its job. Another node's trouble counts only where it leaves a group leaderless. */
     List<String> problems() {
         List<String> problems = new ArrayList<>();
         if (node.getMember().getId() == 0) {
@@ -15,6 +15,15 @@ public record Readings(NodeInfo node, Map<String, Long> figures) {
         }
         if (node.getDiskFull()) {
             problems.add("the disk is full");
+        }
+        if (node.getCondition().getDiskStuck()) {
+            problems.add("the disk is stuck");
+        }
+        if (node.getCondition().getControlSilent()) {
+            problems.add("no leader of the control group answers");
+        }
+        if (node.getCondition().getOracleSilent()) {
+            problems.add("the oracle has no leader, so no transaction can start");
         }
         if (node.getRefilling()) {
             problems.add("its empty disk is still being filled");

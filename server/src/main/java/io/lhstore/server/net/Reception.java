@@ -61,7 +61,9 @@ final class Reception extends ChannelInboundHandlerAdapter {
             refuse(context, "its certificate names no role");
             return;
         }
-        if (bytes.getByte(bytes.readerIndex()) == 'G') {
+        byte first = bytes.getByte(bytes.readerIndex());
+        // GET or HEAD.
+        if (first == 'G' || first == 'H') {
             http.accept(context.pipeline());
         } else {
             frames.accept(context.pipeline(), role.get());

@@ -93,7 +93,7 @@ function drawHealth(text, good, problems) {
 
 function draw(view) {
   const { status } = view;
-  drawHealth(status.healthy ? 'Healthy' : 'Not healthy', status.healthy, status.problems);
+  drawHealth(status.healthy ? 'Healthy' : 'Not healthy', status.healthy, [...status.problems, ...status.holdups]);
   byId('summary').textContent = [
     `${status.nodes.filter(node => node.up).length} of ${status.nodes.length} nodes up`,
     `${status.mayFail} more may fail`,
@@ -102,8 +102,7 @@ function draw(view) {
   drawFile(view);
   table('nodes', status.nodes.map(node => [
     node.id, node.address, node.machine, node.zone,
-    html('span', { class: node.up && !node.diskFull ? 'good' : 'bad' },
-      !node.up ? 'down' : node.diskFull ? 'disk full' : node.state.toLowerCase()),
+    html('span', { class: node.trouble ? 'bad' : 'good' }, node.trouble || node.state),
     number(node.replicas), number(node.leaders), size(node.bytes)]));
   table('moves', view.moves.slice(0, 10).map(move => [move.bucket, move.from.join(', '), move.to.join(', ')]));
   table('locks', view.locks.map(lock => [`${number(lock.ageMillis)} ms`, lock.bucket, lock.key, lock.primary]));

@@ -1,0 +1,84 @@
+package io.lhstore.core.runtime;
+
+import io.lhstore.core.io.Workers;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The state of this node's disk: how much room it has, and whether the work that passes through here comes back. */
+public final class DiskWatch implements Workers {
+    /** With less than this many reserves free, the node asks for no more replicas. */
+    private static final int TIGHT_RESERVES = 2;
+
+    private static final class Queue {
+        int outstanding;
+        long movedAt;
+    }
+
+    private final Workers workers;
+    private final Clock clock;
+    private final long reserveBytes;
+    private final long stallMillis;
+    private final Map<Lane, Queue> queues = new EnumMap<>(Lane.class);
+    private boolean full;
+    private boolean tight;
+    private boolean stuck;
+
+    DiskWatch(Workers workers, Clock clock, Settings settings) {
+        this.workers = workers;
+        this.clock = clock;
+        reserveBytes = settings.get(Setting.DISK_RESERVE_BYTES);
+        stallMillis = settings.get(Setting.DISK_STALL_MILLIS);
+        // Bulk work may take any time.
+        queues.put(Lane.LOG, new Queue());
+        queues.put(Lane.WRITE, new Queue());
+        queues.put(Lane.READ, new Queue());
+    }
+
+    @Override
+    public <T> void run(Lane lane, Supplier<T> work, Consumer<T> done) {
+        Queue queue = queues.get(lane);
+        if (queue == null) {
+            workers.run(lane, work, done);
+            return;
+        }
+        if (queue.outstanding++ == 0) {
+            queue.movedAt = clock.now();
+        }
+        workers.run(lane, work, result -> {
+            queue.outstanding--;
+            queue.movedAt = clock.now();
+            done.accept(result);
+        });
+    }
+
+    /** To be called every tick. */
+    public void review() {
+        stuck = false;
+        for (Queue queue : queues.values()) {
+            stuck |= queue.outstanding > 0 && clock.now() - queue.movedAt > stallMillis;
+        }
+    }
+
+    /** A full disk counts as such until it has an eighth more than the reserve, so that it does not flicker. */
+    public void observeFreeSpace(long bytes) {
+        full = bytes - (full ? reserveBytes / 8 : 0) < reserveBytes;
+        tight = bytes / TIGHT_RESERVES < reserveBytes;
+    }
+
+    /** Only the reserve is left. */
+    public boolean isFull() {
+        return full;
+    }
+
+    public boolean isTight() {
+        return tight;
+    }
+
+    public boolean isStuck() {
+        return stuck;
+    }
+}

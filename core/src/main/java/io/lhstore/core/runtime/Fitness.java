@@ -1,0 +1,39 @@
+package io.lhstore.core.runtime;
+
+import io.lhstore.protocol.wire.Impairment;
+import io.lhstore.protocol.wire.Member;
+import java.util.List;
+
+/**
+ * Which nodes their groups should do without, as far as this node knows. An unfit node still votes, and leads a group
+ * that has no better leader, so a wrong answer here costs only time.
+ */
+public final class Fitness {
+    private final Context context;
+
+    Fitness(Context context) {
+        this.context = context;
+    }
+
+    /** Whether the node, which may be this one, should lead. */
+    public boolean isFit(int node) {
+        Member member = context.layout.member(node);
+        return (member == null || member.getImpairment() == Impairment.UNIMPAIRED)
+                && !isFull(node)
+                && !(node == context.self() && context.disk.isStuck());
+    }
+
+    /** The node that should lead a group with these replicas. */
+    public int firstFit(List<Integer> nodes) {
+        for (int node : nodes) {
+            if (isFit(node)) {
+                return node;
+            }
+        }
+        return nodes.getFirst();
+    }
+
+    public boolean isFull(int node) {
+        return node == context.self() ? context.disk.isFull() : context.peers.isFull(node, context.now());
+    }
+}

@@ -1,0 +1,130 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.core.io.Workers.Lane;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.wire.Holdup;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.simulator.world.Host;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A node with a full or stuck disk costs no more than a dead one, and the cluster says what stands still. */
+class BadDiskTest extends Script {
+    private static final int BUCKETS = 8;
+
+    private final String[] everyBucket =
+            IntStream.range(0, BUCKETS).mapToObj(b -> keyIn(b, BUCKETS, "k")).toArray(String[]::new);
+
+    BadDiskTest() {
+        settings = settings.with(Setting.REPAIR_MILLIS, 10_000).with(Setting.MOVE_PATIENCE_MILLIS, 9000);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LOG", "WRITE", "READ"})
+    void bucketsGoOnWithoutAStuckDiskAndMoveAway(Lane lane) {
+        start(6, BUCKETS);
+        Host stuck = leader(0);
+        stuck.hang(List.of(lane));
+        await(write(someone, "first", everyBucket));
+        // An old outcome is not known in memory, so this needs a read.
+        ask(stuck, request(everyBucket[0], 1).setCheck(Request.Check.getDefaultInstance()));
+        seconds(5);
+
+        assertThat(stuck.inspect().getCondition().getDiskStuck()).isTrue();
+        assertThat(stuck.inspect().getLeadsList()).isEmpty();
+        assertWritesAreQuick();
+        eventually("its buckets have moved", () -> placedOn(stuck) == 0);
+
+        stuck.hang(List.of());
+        eventually("it is used again", () -> stuck.inspect().getLeaderCount() > 0);
+    }
+
+    @Test
+    void aDrainWithNowhereToGoSaysSo() {
+        start(4, BUCKETS);
+        List<Host> hosts = cluster.hosts();
+        hosts.subList(0, 3).forEach(host -> host.disk().log().setFull(true));
+        seconds(1);
+        drain(hosts.get(3));
+
+        assertThat(holdup(Holdup.Work.DRAIN)).contains("node 4 still holds replicas", "free some space");
+        hosts.forEach(host -> host.disk().log().setFull(false));
+    }
+
+    @Test
+    void cleanUpAndRepairNameTheBucketThatHasNoMajority() {
+        controlNodes = 3;
+        retentionMillis = 1000;
+        start(4, 1);
+        List<Host> followers = followers(0);
+        followers.forEach(Host::crash);
+
+        assertThat(holdup(Holdup.Work.CLEAN_UP)).startsWith("bucket 0 has no majority without node ");
+        assertThat(holdup(Holdup.Work.REPAIR)).contains("still holds replicas, because bucket 0 has no majority");
+        followers.forEach(Host::start);
+        awaitRest();
+        seconds(5);
+        assertThat(holdups()).isEmpty();
+    }
+
+    @Test
+    void cleanUpNamesTheSnapshotThatHoldsItUp() {
+        retentionMillis = 1000;
+        start(3, 1);
+        Recorded snapshot = begin(someone);
+
+        assertThat(holdup(Holdup.Work.CLEAN_UP)).contains("snapshot at timestamp " + await(snapshot.start()));
+        await(on(someone, () -> {
+            snapshot.close();
+            return snapshot.start();
+        }));
+    }
+
+    @Test
+    void aNodeKnowsWhenTheControlGroupIsSilent() {
+        controlNodes = 3;
+        start(3, 1);
+        Host storage = leader(0);
+        assertThat(storage.inspect().getCondition().getControlSilent()).isFalse();
+        List<Host> control = cluster.hosts().subList(0, 3);
+        control.forEach(Host::crash);
+        seconds(4);
+
+        assertThat(storage.inspect().getCondition().getControlSilent()).isTrue();
+        control.forEach(Host::start);
+    }
+
+    private void assertWritesAreQuick() {
+        for (int i = 0; i < 5; i++) {
+            long began = world.now();
+            await(write(someone, "value " + i, everyBucket));
+            assertThat(world.now() - began).isLessThan(SECOND / 10);
+        }
+    }
+
+    private long placedOn(Host host) {
+        return IntStream.range(0, BUCKETS)
+                .filter(bucket -> cluster.layout.replicas(bucket).contains(id(host)))
+                .count();
+    }
+
+    private List<Holdup> holdups() {
+        return leader(Groups.CONTROL).inspect().getCondition().getHoldupsList();
+    }
+
+    private String holdup(Holdup.Work work) {
+        eventually(work + " stands still", () -> holdups().stream().anyMatch(holdup -> holdup.getWork() == work));
+        return holdups().stream()
+                .filter(holdup -> holdup.getWork() == work)
+                .findFirst()
+                .orElseThrow()
+                .getCause();
+    }
+}
