@@ -219,7 +219,8 @@ class TransactionFaultsTest extends Script {
     @Test
     void aReadThatTheSafePointOvertakesIsTooOld() {
         retentionMillis = 5000;
-        settings = settings.with(Setting.WAIT_MILLIS, 60_000);
+        // The read must stay with the hung disk, and not be answered by another leader.
+        settings = settings.with(Setting.WAIT_MILLIS, 60_000).with(Setting.DISK_STALL_MILLIS, 60_000);
         start(3, 2);
         put(PRIMARY, "old");
         long snapshot = timestamp();
