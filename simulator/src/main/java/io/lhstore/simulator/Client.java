@@ -4,6 +4,7 @@ import static io.lhstore.simulator.world.World.MILLI;
 
 import io.lhstore.checker.History;
 import io.lhstore.client.engine.Engine;
+import io.lhstore.client.engine.KnownCluster;
 import io.lhstore.client.engine.Options;
 import io.lhstore.client.engine.Transport;
 import io.lhstore.protocol.wire.Frame;
@@ -38,7 +39,7 @@ final class Client implements Wires.Endpoint, Transport {
         this.name = name;
         this.world = cluster.world;
         Dice dice = world.newDice();
-        this.engine = new Engine(cluster.addresses(), options, dice.nextLong(), this);
+        this.engine = new Engine(new KnownCluster(cluster.addresses()), options, dice.nextLong(), this);
         this.loop = new Loop(world, dice, Latency.steady(20), this::flush);
         this.port = cluster.wires.attach(name, this);
         this.seesRefusals = dice.nextBoolean();

@@ -10,7 +10,10 @@ import io.netty.util.concurrent.Promise;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
@@ -27,13 +30,34 @@ final class BackgroundResolver extends InetNameResolver {
     private static final Executor LOOKUPS =
             Executors.newCachedThreadPool(new DefaultThreadFactory("lhstore-lookup", true));
 
+    private static final Map<String, Integer> TURNS = new ConcurrentHashMap<>();
+
     private BackgroundResolver(EventExecutor loop) {
         super(loop);
     }
 
     @Override
     protected void doResolve(String host, Promise<InetAddress> promise) {
-        lookUp(host, promise, found -> found[0]);
+        lookUp(host, promise, found -> inTurn(host, found));
+    }
+
+    /** The next lookup of the name gives its next address. */
+    static void passOver(String host) {
+        if (!isLiteral(host)) {
+            TURNS.merge(host, 1, Integer::sum);
+        }
+    }
+
+    /** Only addresses of the preferred family take turns: the others are the same machines, and often closed. */
+    private static InetAddress inTurn(String host, InetAddress[] found) {
+        List<InetAddress> choices = Arrays.stream(found)
+                .filter(address -> address.getAddress().length == found[0].getAddress().length)
+                .toList();
+        return choices.get(Math.floorMod(TURNS.getOrDefault(host, 0), choices.size()));
+    }
+
+    private static boolean isLiteral(String host) {
+        return NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
     }
 
     @Override
@@ -42,7 +66,7 @@ final class BackgroundResolver extends InetNameResolver {
     }
 
     private static <T> void lookUp(String host, Promise<T> promise, Function<InetAddress[], T> pick) {
-        Executor where = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host) ? Runnable::run : LOOKUPS;
+        Executor where = isLiteral(host) ? Runnable::run : LOOKUPS;
         where.execute(() -> {
             try {
                 promise.trySuccess(pick.apply(InetAddress.getAllByName(host)));

@@ -50,7 +50,8 @@ public final class Transport {
 
     /**
      * Opens a connection to a node. Once the future succeeds, write {@code Frame}s to its channel; {@code handler}
-     * reads {@code Frame}s, and closes the channel on any exception. A host name is looked up on a helper thread.
+     * reads {@code Frame}s, and closes the channel on any exception. A host name is looked up on a helper thread,
+     * and its addresses take turns as connections end.
      */
     public static ChannelFuture connect(
             EventLoopGroup loops, Address address, @Nullable Tls tls, ChannelHandler handler) {
@@ -63,6 +64,7 @@ public final class Transport {
                     @Override
                     protected void initChannel(Channel channel) {
                         tune(channel);
+                        channel.closeFuture().addListener(closed -> BackgroundResolver.passOver(address.host()));
                         if (tls != null) {
                             channel.pipeline().addLast(tls.connecting(channel.alloc()));
                         }

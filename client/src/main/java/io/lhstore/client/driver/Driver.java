@@ -2,8 +2,8 @@ package io.lhstore.client.driver;
 
 import io.lhstore.client.Statistics;
 import io.lhstore.client.engine.Engine;
+import io.lhstore.client.engine.KnownCluster;
 import io.lhstore.client.engine.Options;
-import io.lhstore.transport.Address;
 import io.lhstore.transport.Spacing;
 import io.lhstore.transport.Tls;
 import io.netty.channel.EventLoop;
@@ -47,11 +47,11 @@ public final class Driver {
     private long spacedNanos;
     private long alarmAt = Long.MAX_VALUE;
 
-    Driver(List<Address> addresses, @Nullable Tls tls, Options options) {
-        this.addresses = addresses.stream().map(Address::toString).toList();
+    Driver(KnownCluster cluster, @Nullable Tls tls, Options options) {
+        this.addresses = cluster.seeds();
         this.options = options;
         this.engine = new Engine(
-                this.addresses,
+                cluster,
                 options,
                 ThreadLocalRandom.current().nextLong(),
                 new Connections(loop, tls, spacing, this::post));

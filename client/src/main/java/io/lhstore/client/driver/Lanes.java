@@ -1,6 +1,7 @@
 package io.lhstore.client.driver;
 
 import io.lhstore.client.Statistics;
+import io.lhstore.client.engine.KnownCluster;
 import io.lhstore.client.engine.Options;
 import io.lhstore.transport.Address;
 import io.lhstore.transport.Tls;
@@ -22,7 +23,7 @@ public final class Lanes {
     /** A lane is given up if the others would be less busy than this. */
     private static final double EASY = 0.55;
 
-    private final List<Address> addresses;
+    private final KnownCluster cluster;
     private final @Nullable Tls tls;
     private final Options options;
     private volatile List<Driver> all;
@@ -32,10 +33,11 @@ public final class Lanes {
     private boolean closed;
 
     public Lanes(List<Address> addresses, @Nullable Tls tls, Options options) {
-        this.addresses = addresses;
+        this.cluster =
+                new KnownCluster(addresses.stream().map(Address::toString).toList());
         this.tls = tls;
         this.options = options;
-        this.all = List.of(new Driver(addresses, tls, options));
+        this.all = List.of(new Driver(cluster, tls, options));
     }
 
     public Driver first() {
@@ -76,7 +78,7 @@ public final class Lanes {
 
     private void use(int lanes) {
         if (all.size() < lanes) {
-            all = Stream.concat(all.stream(), Stream.of(new Driver(addresses, tls, options)))
+            all = Stream.concat(all.stream(), Stream.of(new Driver(cluster, tls, options)))
                     .toList();
         }
         all.forEach(lane -> lane.post(engine -> engine.limitTransactions(options.maxTransactions() / lanes)));

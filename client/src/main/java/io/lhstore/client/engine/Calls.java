@@ -42,7 +42,6 @@ final class Calls {
     private final Timers.Chore sweeper;
     private long sweptAt;
     private long nextId = Peers.FIRST_CALL_ID;
-    private long cluster;
     private @Nullable CompletableFuture<Void> closed;
 
     Calls(Timers timers, Peers peers, Router router, Backoff backoff, Tally tally) {
@@ -80,7 +79,7 @@ final class Calls {
 
     /** 0 until a node has answered. */
     long cluster() {
-        return cluster;
+        return router.cluster.id();
     }
 
     int pending() {
@@ -130,11 +129,9 @@ final class Calls {
     }
 
     void receive(Peer peer, Frame frame) {
-        if (cluster == 0) {
-            cluster = frame.getCluster();
-        }
-        if (frame.getCluster() != 0 && frame.getCluster() != cluster) {
-            disconnected(peer, "it belongs to another cluster");
+        if (!router.cluster.accepts(frame.getCluster())) {
+            peers.heardForeigner(peer);
+            disconnected(peer, peer.trouble);
             return;
         }
         peers.heard(peer);
@@ -188,8 +185,14 @@ final class Calls {
         if (peer.waiting == 0) {
             return;
         }
+        boolean replaced = router.isReplaced();
         for (Call call : List.copyOf(pending.values())) {
-            if (call.peer == peer && call.request.hasInspect()) {
+            if (call.peer == peer && replaced) {
+                fail(
+                        call,
+                        new RefusedException(
+                                "this store's cluster has been replaced: its addresses now lead to another. To use that one, open a new store"));
+            } else if (call.peer == peer && call.request.hasInspect()) {
                 // That the node can't be reached is the answer.
                 fail(call, new UnavailableException(peer.address + ": " + reason));
             } else if (call.peer == peer) {
@@ -263,7 +266,7 @@ final class Calls {
     }
 
     void flush() {
-        peers.flush(cluster);
+        peers.flush(router.cluster.id());
         if (closed != null && !closed.isDone() && pending.isEmpty()) {
             peers.closeAll();
             closed.complete(null);

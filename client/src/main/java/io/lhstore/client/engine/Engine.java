@@ -38,12 +38,12 @@ public final class Engine {
     private final Peers peers;
     private final Router router;
 
-    public Engine(List<String> addresses, Options options, long seed, Transport transport) {
+    public Engine(KnownCluster cluster, Options options, long seed, Transport transport) {
         Random random = new Random(seed);
         this.options = options;
         this.backoff = new Backoff(random);
         this.peers = new Peers(timers, transport, tally);
-        this.router = new Router(addresses, peers, options, tally, random.nextInt(1_000_003));
+        this.router = new Router(cluster, peers, options, tally, random.nextInt(1_000_003));
         this.calls = new Calls(timers, peers, router, backoff, tally);
         this.oracle = new Oracle(timers, calls);
         this.renewals = new Renewals(timers, calls);

@@ -25,6 +25,8 @@ final class Peer {
     boolean silent;
     /** Why it is suspect, in words for the user. */
     String trouble = "";
+    /** Its last answer came from another cluster. */
+    boolean foreign;
     /** The table says to route around it. */
     boolean down;
     /** It has been sent requests that ask for no answer. */
@@ -49,6 +51,7 @@ final class Peer {
     }
 
     void heard(long now) {
+        foreign = false;
         suspect = false;
         silent = false;
         quietSince = now;

@@ -139,6 +139,13 @@ final class Peers {
         }
     }
 
+    /** The next connection looks the name up again, and may so reach another node. */
+    void heardForeigner(Peer peer) {
+        peer.hungUp("it belongs to another cluster");
+        peer.foreign = true;
+        transport.close(peer.address);
+    }
+
     /** Whether to send to this peer. Wanting a suspect one is what gets it tried again. */
     boolean usable(Peer peer) {
         if (peer.suspect && !peer.down) {

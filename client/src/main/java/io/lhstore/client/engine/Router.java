@@ -11,9 +11,9 @@ import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
+import java.util.Collections;
 import java.util.List;
-import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which node to ask. Owns the image, the placement table and the leaders. All of it may be stale. */
@@ -21,10 +21,10 @@ final class Router {
     /** Every so many failures, a call ignores the remembered leader, in case two nodes point at each other. */
     private static final int DOUBT_LEADER_EVERY = 4;
 
+    final KnownCluster cluster;
     private final Peers peers;
     private final Options options;
     private final Tally tally;
-    private final List<String> seeds;
     /** Spreads clients over the nodes where any would do. */
     private final int spread;
 
@@ -35,23 +35,23 @@ final class Router {
     private int[] leaders = new int[0];
     private @Nullable Peer[] byId = new Peer[0];
     private List<Integer> relays = List.of();
-    private List<Peer> everyone;
+    private List<Peer> everyone = List.of();
+    private long everyoneVersion = -1;
     private @Nullable Peer lastHeard;
 
-    Router(List<String> seeds, Peers peers, Options options, Tally tally, int spread) {
-        this.seeds = List.copyOf(seeds);
+    Router(KnownCluster cluster, Peers peers, Options options, Tally tally, int spread) {
+        this.cluster = cluster;
         this.peers = peers;
         this.options = options;
         this.tally = tally;
         this.spread = spread;
         this.frozen = options.frozenImage() && !options.hints();
-        this.everyone = seeds.stream().map(peers::at).toList();
     }
 
     List<String> knownAddresses() {
-        return layout.members().stream()
-                .filter(member -> member.getState() == Member.State.UP)
-                .map(Member::getAddress)
+        return everyone().stream()
+                .filter(peer -> !peer.down)
+                .map(peer -> peer.address)
                 .toList();
     }
 
@@ -103,6 +103,7 @@ final class Router {
 
     /** Any node forwards, and its answer tells of a newer table. */
     private Peer anyNode(int from) {
+        List<Peer> everyone = everyone();
         for (int i = 0; i < everyone.size(); i++) {
             Peer peer = everyone.get((from + i) % everyone.size());
             if (peers.usable(peer)) {
@@ -110,6 +111,40 @@ final class Router {
             }
         }
         return everyone.get(from % everyone.size());
+    }
+
+    /** Another engine of the store may know of newer nodes than this one's table has. */
+    private List<Peer> everyone() {
+        KnownCluster.Nodes nodes = cluster.nodes();
+        if (nodes.version() != everyoneVersion) {
+            everyoneVersion = nodes.version();
+            everyone = Stream.concat(nodes.members().stream(), cluster.seeds().stream())
+                    .distinct()
+                    .map(peers::at)
+                    .toList();
+        }
+        return everyone;
+    }
+
+    /**
+     * Whether none of the cluster's nodes answers, and another cluster does at most of their addresses, or at all the
+     * seeds if those are names for the cluster as a whole. What has become of a retired node's address says nothing.
+     */
+    boolean isReplaced() {
+        if (everyone().stream().anyMatch(peer -> !peer.suspect && !peer.down)) {
+            return false;
+        }
+        KnownCluster.Nodes nodes = cluster.nodes();
+        List<String> seeds = new ArrayList<>(cluster.seeds());
+        seeds.removeAll(nodes.retired());
+        return foreigners(nodes.members()) > nodes.members().size() / 2
+                || (Collections.disjoint(seeds, nodes.members())
+                        && !seeds.isEmpty()
+                        && foreigners(seeds) == seeds.size());
+    }
+
+    private long foreigners(List<String> addresses) {
+        return addresses.stream().filter(address -> peers.at(address).foreign).count();
     }
 
     private @Nullable Peer member(int id) {
@@ -174,21 +209,23 @@ final class Router {
     private void indexMembers() {
         byId = new Peer[layout.members().stream().mapToInt(Member::getId).max().orElse(0) + 1];
         relays = new ArrayList<>();
-        Set<Peer> all = new LinkedHashSet<>();
+        List<String> members = new ArrayList<>();
+        List<String> retired = new ArrayList<>();
         for (Member member : layout.members()) {
             Peer peer = peers.at(member.getAddress());
             // In id order, so a node that took over a removed one's address has the last word.
             peer.down = member.getState() == Member.State.DOWN || member.getState() == Member.State.REMOVED;
-            if (member.getState() != Member.State.REMOVED) {
+            if (member.getState() == Member.State.REMOVED) {
+                retired.add(member.getAddress());
+            } else {
                 byId[member.getId()] = peer;
-                all.add(peer);
+                members.add(member.getAddress());
                 if (member.getRole() == Member.Role.RELAY) {
                     relays.add(member.getId());
                 }
             }
         }
-        seeds.forEach(seed -> all.add(peers.at(seed)));
-        everyone = List.copyOf(all);
+        cluster.learn(new KnownCluster.Nodes(layout.version(), members, retired));
     }
 
     private void hint(int buckets) {

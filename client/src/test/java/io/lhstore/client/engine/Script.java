@@ -42,6 +42,7 @@ final class Script implements Transport {
         }
     }
 
+    final KnownCluster known = new KnownCluster(List.of("2"));
     final Engine engine;
     final Set<Integer> paused = new HashSet<>();
     final List<String> closed = new ArrayList<>();
@@ -57,7 +58,7 @@ final class Script implements Transport {
     }
 
     Script(Options options) {
-        engine = new Engine(List.of("2"), options, 1, this);
+        engine = new Engine(known, options, 1, this);
         var unused = engine.timestamp();
         issueTimestamps();
     }
