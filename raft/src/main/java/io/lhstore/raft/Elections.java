@@ -131,15 +131,18 @@ final class Elections {
         long previous = log.has(preVote.getIndex(), preVote.getLogTerm())
                 ? Math.min(preVote.getIndex(), raft.commit())
                 : preVote.getCommit();
-        if (preVote.getCommit() < raft.commit() && previous >= log.base()) {
-            long through = log.endOfBatch(previous, raft.commit(), tuning.appendBytes());
-            host.send(
-                    to,
-                    raft.message(Kind.COMMITTED)
-                            .setIndex(previous)
-                            .setLogTerm(log.term(previous))
-                            .addAllEntries(log.entries(previous, through))
-                            .build());
+        if (preVote.getCommit() < raft.commit() && previous >= log.oldest()) {
+            log.read(
+                    previous,
+                    raft.commit(),
+                    tuning.appendBytes(),
+                    (entries, termBefore) -> host.send(
+                            to,
+                            raft.message(Kind.COMMITTED)
+                                    .setIndex(previous)
+                                    .setLogTerm(termBefore)
+                                    .addAllEntries(entries)
+                                    .build()));
         }
     }
 

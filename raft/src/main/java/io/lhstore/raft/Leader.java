@@ -112,12 +112,25 @@ public final class Leader {
         }
     }
 
-    /** Keeps the entries that this replica will need after a snapshot of the applied state. */
-    public void snapshotStarted(int node) {
+    /** Keeps the entries that this replica will need after a snapshot of the applied state, and any that it needed. */
+    public void snapshotOffered(int node) {
         Progress progress = progress(node);
-        if (progress != null) {
+        if (progress != null && progress.needsAfter < log.oldest()) {
             progress.needsAfter = raft.applied();
         }
+    }
+
+    /** The replica is taking a snapshot as of this index, so it has no more use for earlier entries. */
+    public void snapshotAccepted(int node, long index) {
+        Progress progress = progress(node);
+        if (progress != null) {
+            progress.needsAfter = index;
+        }
+    }
+
+    /** Replicas that don't answer will need snapshots. */
+    public void keepNothingForSilent() {
+        followers.stream().filter(this::isSilent).forEach(follower -> follower.needsAfter = -1);
     }
 
     /** Makes that voter campaign as soon as it has the whole log. The caller proposes nothing meanwhile. */
@@ -136,7 +149,7 @@ public final class Leader {
         flush();
         for (Progress follower : followers) {
             follower.probing |= isSilent(follower);
-            sendAppend(follower, follower.sent);
+            sendAppend(follower, List.of());
         }
     }
 
@@ -192,7 +205,7 @@ public final class Leader {
     long settled() {
         long settled = raft.commit();
         for (Progress follower : followers) {
-            if (follower.needsAfter >= log.base()) {
+            if (follower.needsAfter >= log.oldest()) {
                 settled = Math.min(settled, follower.needsAfter);
             }
         }
@@ -234,7 +247,7 @@ public final class Leader {
     private void appended(Progress follower, RaftMessage message) {
         follower.heardAt = host.now();
         follower.acknowledged(Math.min(message.getIndex(), log.last()), Standing.of(message));
-        if (follower.probing && follower.match.any >= log.base()) {
+        if (follower.probing && follower.match.any >= log.oldest()) {
             follower.probing = false;
             follower.sent = follower.match.any;
         }
@@ -250,12 +263,12 @@ public final class Leader {
             return;
         }
         follower.match.lower(message.getCommit());
-        if (message.getIndex() <= log.base()) {
+        if (message.getIndex() <= log.oldest()) {
             needsSnapshot(follower);
         } else {
             follower.probing = true;
             follower.sent = message.getCommit();
-            sendAppend(follower, follower.sent);
+            sendAppend(follower, List.of());
         }
     }
 
@@ -313,19 +326,30 @@ public final class Leader {
             // Otherwise the commits wait for this replica.
             paced = healthyVoters().count() >= Quorum.majority(voters.size());
         }
-        follower.probing |= follower.sent < log.base();
+        follower.probing |= follower.sent < log.oldest();
         while (!follower.probing
+                && !follower.reading
                 && follower.sent < log.last()
                 && log.bytes(follower.inFlightAfter, follower.sent) < window) {
             long allowed = paced ? follower.catchUp.allowedBytes() : window;
             if (allowed <= 0) {
                 return;
             }
-            long batch = Math.min(raft.tuning().appendBytes(), Math.min(window, allowed));
-            long through = log.endOfBatch(follower.sent, log.last(), batch);
-            follower.catchUp.sent(log.bytes(follower.sent, through));
-            sendAppend(follower, through);
+            sendBatch(follower, Math.min(raft.tuning().appendBytes(), Math.min(window, allowed)));
         }
+    }
+
+    private void sendBatch(Progress follower, long bytes) {
+        long previous = follower.sent;
+        follower.reading = true;
+        log.read(previous, log.last(), bytes, (entries, _) -> {
+            follower.reading = false;
+            // If they were on disk, anything may have happened since.
+            if (raft.leading() == this && follower.sent == previous && previous >= log.oldest() && !follower.probing) {
+                follower.catchUp.sent(log.bytes(previous, previous + entries.size()));
+                sendAppend(follower, entries);
+            }
+        });
     }
 
     private int groupsLaggingWith(Progress follower) {
@@ -336,18 +360,16 @@ public final class Leader {
         return voters.stream().map(voter -> voter.node).filter(this::isHealthy);
     }
 
-    private void sendAppend(Progress follower, long through) {
-        long previous = Math.max(follower.sent, log.base());
+    private void sendAppend(Progress follower, List<LogEntry> entries) {
+        long previous = Math.max(follower.sent, log.oldest());
         RaftMessage.Builder append = raft.message(Kind.APPEND)
                 .setIndex(previous)
                 .setLogTerm(log.term(previous))
                 .setCommit(raft.commit())
                 .setSettled(settled())
-                .setHeir(heir);
-        for (long index = previous + 1; index <= through; index++) {
-            append.addEntries(log.entry(index));
-        }
-        follower.sent = Math.max(previous, through);
+                .setHeir(heir)
+                .addAllEntries(entries);
+        follower.sent = previous + entries.size();
         host.send(follower.node, append.build());
     }
 
@@ -379,7 +401,7 @@ public final class Leader {
         for (int node : members) {
             Progress progress = progress(node);
             if (progress == null) {
-                progress = new Progress(node, logged, log.base(), host.now());
+                progress = new Progress(node, logged, log.oldest(), host.now());
                 followers.add(progress);
             }
             progress.voter = configuration.getVotersList().contains(node);

@@ -21,7 +21,10 @@ final class Progress {
     /** Where the logs agree is unknown, so only empty appends go out. */
     boolean probing;
 
-    /** It needs the entries after this one. Below the log's base, it needs a snapshot and holds nothing back. */
+    /** Its next entries are being read from the disk. */
+    boolean reading;
+
+    /** It needs the entries after this one. If the log no longer has them, it needs a snapshot and holds nothing back. */
     long needsAfter;
 
     long heardAt;

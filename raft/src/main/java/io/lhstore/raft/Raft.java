@@ -18,14 +18,13 @@ import org.jspecify.annotations.Nullable;
  * after its removal. It then votes by its log like any other, but takes no entries and never campaigns.
  */
 public final class Raft {
-    private static final int ENTRY_OBJECTS_BYTES = 96;
-
     private final int group;
     private final int self;
     private final RaftHost host;
     private final Tuning tuning;
     private final RandomGenerator random;
     private final RaftLog log;
+    private final Tail tail;
     private final Follower follower;
     private final Elections elections;
 
@@ -61,6 +60,7 @@ public final class Raft {
         standing = state.getEmptied() ? Standing.EMPTIED : Standing.RESTARTED;
         log = new RaftLog(state.getBase());
         state.getEntriesList().forEach(log::append);
+        tail = new Tail(this, log);
         follower = new Follower(this, log, host);
         elections = new Elections(this, log, host, tuning, random);
         commit = log.base();
@@ -129,17 +129,17 @@ public final class Raft {
                 .build();
     }
 
-    /** The memory held by applied entries that a lagging replica may need. */
-    public long tailBytes() {
-        return log.bytes(log.base(), applied) + (applied - log.base()) * ENTRY_OBJECTS_BYTES;
+    public Tail tail() {
+        return tail;
+    }
+
+    /** Drops the applied entries that no replica needs. */
+    public void trimTail() {
+        log.dropThrough(Math.min(applied, leading != null ? leading.settled() : follower.settled()));
     }
 
     public long unappliedBytes() {
         return log.bytes(applied, log.last());
-    }
-
-    public void dropTail() {
-        log.dropThrough(applied);
     }
 
     /**
@@ -203,7 +203,7 @@ public final class Raft {
         becomeFollower();
         leaderId = sender;
         hollow = true;
-        dropTail();
+        log.dropThrough(applied);
     }
 
     /** The owner has a state machine as of this committed point, which is not before the applied index. */
@@ -246,7 +246,7 @@ public final class Raft {
             leaderId = 0;
             elections.campaign(true);
         }
-        log.dropThrough(Math.min(applied, leading != null ? leading.settled() : follower.settled()));
+        trimTail();
     }
 
     /** Logs and sends what was proposed since the last call. */

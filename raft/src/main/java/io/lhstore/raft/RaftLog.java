@@ -9,8 +9,14 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** The entries after a base point, in memory. The node's shared log holds the durable copy. */
+/**
+ * The entries after a base point, in memory, and perhaps a spilled part that ends at that point. The node's shared log
+ * holds the durable copy.
+ */
 final class RaftLog {
     /** {@code end} counts the bytes of all entries up to this one. */
     private record Slot(LogEntry entry, long end) {}
@@ -20,12 +26,14 @@ final class RaftLog {
     private long baseIndex;
     private long baseTerm;
     private long baseEnd;
+    private @Nullable SpilledRuns spilled;
 
     RaftLog(LogPoint base) {
         reset(base);
     }
 
     void reset(LogPoint base) {
+        dropSpilledThrough(baseIndex);
         slots.clear();
         configurations.clear();
         configurations.put(base.getConfigurationIndex(), base.getConfiguration());
@@ -37,6 +45,15 @@ final class RaftLog {
         return baseIndex;
     }
 
+    /** The entries after this one can still be had, from the disk if they are not after the base. */
+    long oldest() {
+        return spilled == null ? baseIndex : spilled.oldest();
+    }
+
+    int spilledRuns() {
+        return spilled == null ? 0 : spilled.runs();
+    }
+
     long last() {
         return baseIndex + slots.size();
     }
@@ -46,11 +63,14 @@ final class RaftLog {
     }
 
     long term(long index) {
+        if (index < baseIndex) {
+            return Objects.requireNonNull(spilled).term(index);
+        }
         return index == baseIndex ? baseTerm : entry(index).getTerm();
     }
 
     boolean has(long index, long term) {
-        return index >= baseIndex && index <= last() && term(index) == term;
+        return index >= oldest() && index <= last() && term(index) == term;
     }
 
     /** The bytes of the entries after {@code from}, through {@code to}. */
@@ -110,10 +130,50 @@ final class RaftLog {
         entries.forEach(this::append);
     }
 
-    void dropThrough(long index) {
-        if (index <= baseIndex) {
+    /**
+     * Gives a batch of so many bytes that begins after {@code from} and is no later than {@code last}, with the term at
+     * {@code from}: at once if it is in memory, else later. Spilled entries that turn out to be lost give an empty one.
+     */
+    void read(long from, long last, long batchBytes, ObjLongConsumer<List<LogEntry>> done) {
+        long term = term(from);
+        if (from >= baseIndex) {
+            done.accept(entries(from, endOfBatch(from, last, batchBytes)), term);
             return;
         }
+        SpilledRuns runs = Objects.requireNonNull(spilled);
+        long endOfRun = runs.endOfRun(from);
+        runs.read(from, (int) batchBytes, entries -> {
+            if (entries.isEmpty()) {
+                dropSpilledThrough(endOfRun);
+            }
+            done.accept(entries, term);
+        });
+    }
+
+    void spillThrough(long index, Function<List<LogEntry>, SpilledEntries> store) {
+        if (index > baseIndex) {
+            spilled = spilled == null ? new SpilledRuns(baseIndex, baseTerm) : spilled;
+            List<LogEntry> entries = entries(baseIndex, index);
+            spilled.add(baseIndex, entries, baseEnd, end(index), store.apply(entries));
+            moveBase(index);
+        }
+    }
+
+    void dropThrough(long index) {
+        dropSpilledThrough(index);
+        if (index > baseIndex) {
+            moveBase(index);
+        }
+    }
+
+    private void dropSpilledThrough(long index) {
+        if (spilled != null) {
+            spilled.dropThrough(index);
+            spilled = spilled.runs() == 0 ? null : spilled;
+        }
+    }
+
+    private void moveBase(long index) {
         baseTerm = term(index);
         baseEnd = end(index);
         slots.subList(0, (int) (index - baseIndex)).clear();
@@ -130,6 +190,9 @@ final class RaftLog {
     }
 
     private long end(long index) {
+        if (index < baseIndex && spilled != null) {
+            return spilled.offset(index);
+        }
         return index <= baseIndex ? baseEnd : slot(index).end;
     }
 }

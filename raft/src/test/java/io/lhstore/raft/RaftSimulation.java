@@ -81,7 +81,8 @@ final class RaftSimulation {
         sometimes(40, leading(this::reconfigure));
         sometimes(6, leading(this::handOver));
         sometimes(10, SimulatedReplica::checkpoint);
-        sometimes(10, replica -> replica.raft.dropTail());
+        sometimes(10, replica -> replica.raft.tail().halve());
+        sometimes(40, SimulatedReplica::spill);
         sometimes(10, this::discardIfRemoved);
         sometimes(20, replica -> take(network, network.size()));
         sometimes(20, replica -> delay(random.nextBoolean()));

@@ -27,6 +27,8 @@ class RaftSimulationTest {
                         "MARKER",
                         "reads",
                         "snapshots",
+                        "spilled entries read",
+                        "spilled entries lost",
                         "hand-overs",
                         "replicas discarded",
                         "old disks proven again",

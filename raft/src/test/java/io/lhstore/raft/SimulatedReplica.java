@@ -1,5 +1,7 @@
 package io.lhstore.raft;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lhstore.protocol.wire.LogEntry;
 import io.lhstore.protocol.wire.LogPoint;
 import io.lhstore.protocol.wire.RaftMessage;
@@ -10,6 +12,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** A replica with its host: a disk that syncs when the simulation says, and a state machine that is only an index. */
@@ -122,6 +125,29 @@ final class SimulatedReplica implements RaftHost {
         return true;
     }
 
+    /** A read of spilled entries takes any time, and now and then finds them lost. */
+    void spill() {
+        raft.tail().spill(entries -> new SpilledEntries() {
+            private boolean released;
+
+            @Override
+            public void read(int skip, int bytes, Consumer<List<LogEntry>> done) {
+                assertThat(released).isFalse();
+                unsynced.add(new Unsynced(UnaryOperator.identity(), () -> {
+                    boolean lost = released || simulation.random.nextInt(20) == 0;
+                    simulation.count(lost ? "spilled entries lost" : "spilled entries read");
+                    done.accept(lost ? List.of() : entries.subList(skip, Math.min(skip + 2, entries.size())));
+                }));
+            }
+
+            @Override
+            public void release() {
+                assertThat(released).isFalse();
+                released = true;
+            }
+        });
+    }
+
     void read() {
         Leader leader = raft.leading();
         reads.add(new Read(leader, leader.nextRound(), simulation.lastApplied()));
@@ -190,9 +216,9 @@ final class SimulatedReplica implements RaftHost {
         transferEnds.put(node, clock + TUNING.electionMillis());
         simulation.later(this, () -> {
             if (raft.leading() != null) {
-                raft.leading().snapshotStarted(node);
                 long term = raft.term();
                 LogPoint point = raft.appliedPoint();
+                raft.leading().snapshotOffered(node);
                 simulation.send(id, node, receiver -> receiver.beginInstall(id, term, point));
             }
         });

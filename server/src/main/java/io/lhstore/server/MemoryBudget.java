@@ -54,7 +54,8 @@ public record MemoryBudget(long bytes) {
     /** The defaults, lowered to what the heap can hold. */
     Settings settings() {
         Settings settings = Settings.DEFAULTS;
-        settings = atMost(settings, Setting.TAIL_BYTES, Math.max(heapBytes() / 8, (heapBytes() - 512 * MIB) / 3));
+        settings = atMost(settings, Setting.TAIL_BYTES, heapBytes() / 8);
+        settings = atMost(settings, Setting.TAIL_DISK_BYTES, heapBytes() * 32);
         settings = atMost(settings, Setting.BACKLOG_BYTES, heapBytes() / 12);
         settings = atMost(settings, Setting.LOCK_BYTES, Math.max(72 * MIB, heapBytes() / 4));
         settings = atMost(settings, Setting.CHECKPOINT_BYTES, heapBytes() / 2);

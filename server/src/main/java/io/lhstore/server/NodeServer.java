@@ -15,6 +15,7 @@ import io.lhstore.server.monitor.Monitor;
 import io.lhstore.server.monitor.Readings;
 import io.lhstore.server.net.NettyNetwork;
 import io.lhstore.storage.DataFolder;
+import io.lhstore.storage.spill.SpillFiles;
 import io.netty.channel.ChannelFuture;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -107,7 +108,13 @@ final class NodeServer {
                 config.self(),
                 config.seeds(),
                 settings,
-                new Environment(network, workers, folder.log(), folder.rows(), random));
+                new Environment(
+                        network,
+                        workers,
+                        folder.log(),
+                        folder.rows(),
+                        new SpillFiles(config.data().resolve("spill")),
+                        random));
         loop.endTurnsWith(
                 () -> {
                     node.flush();

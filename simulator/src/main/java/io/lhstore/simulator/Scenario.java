@@ -130,6 +130,7 @@ record Scenario(
         settings = sometimes(dice, settings, Setting.CEILING_MILLIS, 100, 3000);
         settings = sometimes(dice, settings, Setting.SNAPSHOT_LIMIT_MILLIS, 2000, 10_000);
         settings = sometimes(dice, settings, Setting.TAIL_BYTES, 1, 20_000);
+        settings = sometimes(dice, settings, Setting.TAIL_DISK_BYTES, 1, 100_000);
         settings = sometimes(dice, settings, Setting.BATCH_BYTES, 100, 5000);
         settings = sometimes(dice, settings, Setting.SNAPSHOT_BYTES_PER_SECOND, 20_000, 1_000_000);
         settings = sometimes(dice, settings, Setting.SNAPSHOTS_AT_ONCE, 1, 4);

@@ -153,7 +153,7 @@ class RegressionTest extends Script {
     @Test
     void trustRescuesAChildWhoseOtherReplicaMissedTheSplit() {
         controlNodes = 3;
-        settings = settings.with(Setting.TAIL_BYTES, 1);
+        settings = settings.with(Setting.TAIL_BYTES, 1).with(Setting.TAIL_DISK_BYTES, 0);
         start(3, 1);
         Host lagging = followers(0).getFirst();
         Hold<RaftMessage> parent =

@@ -133,7 +133,7 @@ class SplitFaultsTest extends Script {
     @ParameterizedTest(name = "buckets: {0}")
     @ValueSource(ints = {2, 4})
     void aNodeThatMissedSplitsWithoutRestartingStandsInForADeadOne(int buckets) {
-        settings = settings.with(Setting.TAIL_BYTES, 1000);
+        settings = settings.with(Setting.TAIL_BYTES, 1000).with(Setting.TAIL_DISK_BYTES, 0);
         controlNodes = 3;
         start(3, 1);
         Host away = followers(0).getFirst();

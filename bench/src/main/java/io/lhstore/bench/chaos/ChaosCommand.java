@@ -41,7 +41,8 @@ public final class ChaosCommand implements Callable<Integer> {
     private static final Map<String, String> SETTINGS = Map.of(
             "repair-millis", "5000",
             "checkpoint-bytes", "4MiB",
-            "tail-bytes", "512KiB",
+            "tail-bytes", "256KiB",
+            "tail-disk-bytes", "1MiB",
             "batch-bytes", "8KiB",
             "recent-write-slots", "256",
             "fence-millis", "500");

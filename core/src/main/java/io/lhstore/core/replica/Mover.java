@@ -1,5 +1,6 @@
 package io.lhstore.core.replica;
 
+import io.lhstore.core.replica.EventLog.Kind;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
@@ -41,6 +42,7 @@ final class Mover {
         Leader leader = raft.leading();
         if (isRemoved(replica.group(), standingConfigurationIndex(raft, placement))) {
             context.count(Counter.REPLICAS_DISCARDED);
+            replica.note(Kind.MOVES, () -> "has left this node, which deletes its replica");
             replica.discard();
         } else if (leader != null && escapes(replica, leader, placement)) {
             return;
@@ -193,6 +195,7 @@ final class Mover {
             nextHandOver.put(replica.group(), context.now() + 3 * context.settings.get(Setting.ELECTION_MILLIS));
             nextBusyHandOver.put(successor, context.now() + context.settings.get(Setting.HEARTBEAT_MILLIS));
             context.count(Counter.LEADER_TRANSFERS);
+            replica.note(Kind.HAND_OVERS, () -> "handing over to node " + successor);
             replica.pause();
             leader.handOver(successor);
         }
@@ -208,6 +211,7 @@ final class Mover {
     private void reconfigure(
             Replica replica, Leader leader, Placement placement, List<Integer> voters, List<Integer> learners) {
         context.count(Counter.CONFIGURATION_CHANGES);
+        replica.note(Kind.MOVES, () -> "setting the voters to " + voters + " and the learners to " + learners);
         leader.reconfigure(Configuration.newBuilder()
                 .addAllVoters(voters)
                 .addAllLearners(learners)

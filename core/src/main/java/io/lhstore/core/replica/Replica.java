@@ -2,6 +2,7 @@ package io.lhstore.core.replica;
 
 import io.lhstore.core.io.Encoding;
 import io.lhstore.core.io.RowChange;
+import io.lhstore.core.replica.EventLog.Kind;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
@@ -19,6 +20,7 @@ import io.lhstore.raft.Leader;
 import io.lhstore.raft.Raft;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,6 +121,7 @@ public final class Replica {
         // Replay must reach this entry before any record of the child.
         log(LogRecord.newBuilder());
         context.count(Counter.SPLITS);
+        note(Kind.SPLITS, () -> "split off " + Groups.name(childGroup) + " at entry " + split.getIndex());
         claim(childMachine.level());
         bytes /= 2;
         boolean known = replicas.find(childGroup) != null;
@@ -225,6 +228,13 @@ public final class Replica {
         context.log.append(record.setGroup(group).setApplied(raft.applied()).build());
     }
 
+    /** Tells the operator, unless the node is only repeating its log. */
+    void note(Kind kind, Supplier<String> what) {
+        if (!context.log.isReplaying()) {
+            replicas.events.note(kind, group, what);
+        }
+    }
+
     void receive(int from, RaftMessage message) {
         raft.receive(from, message);
         advance();
@@ -290,6 +300,9 @@ public final class Replica {
             leader = raft.leading();
             if (leader != null) {
                 context.count(Counter.ELECTIONS_WON);
+                note(Kind.ELECTIONS, () -> "won the election for term " + raft.term());
+            } else {
+                note(Kind.ELECTIONS, () -> "stopped leading, now in term " + raft.term());
             }
         }
         for (LogEntry entry = raft.nextCommitted(); entry != null; entry = raft.nextCommitted()) {

@@ -21,7 +21,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,11 +30,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** All replicas on this node. No two of them ever claim overlapping ranges. */
 public final class Replicas {
-    private static final long SMALL_TAIL_BYTES = 64 << 10;
-
     /** A process takes over its first few groups one at a time. */
     private static final int COLD_TAKE_OVERS = 3;
 
@@ -43,6 +41,7 @@ public final class Replicas {
     final Tuning tuning;
     final SnapshotSender sender;
     final Mover mover;
+    final EventLog events;
 
     /** As of the last heartbeat. */
     final Int2IntOpenHashMap laggingByNode = new Int2IntOpenHashMap();
@@ -52,6 +51,7 @@ public final class Replicas {
 
     private final Context context;
     private final SnapshotReceiver receiver;
+    private final Tails tails;
     private final Period heartbeat;
     private final long backlogLimit;
 
@@ -76,6 +76,8 @@ public final class Replicas {
                 context.settings.get(Setting.HEARTBEAT_MILLIS),
                 context.settings.get(Setting.ELECTION_MILLIS),
                 context.settings.getInt(Setting.BATCH_BYTES));
+        events = new EventLog(context::now, LoggerFactory.getLogger(Replicas.class)::info);
+        tails = new Tails(context, all);
         sender = new SnapshotSender(context);
         receiver = new SnapshotReceiver(context, this);
         mover = new Mover(context, this);
@@ -189,6 +191,7 @@ public final class Replicas {
             mover.follow(replica);
         }
         receiver.tick();
+        events.tick();
         countLagging();
     }
 
@@ -252,24 +255,9 @@ public final class Replicas {
         }
     }
 
-    /** Gives up the longest tails until the rest fit. The replicas that needed them will get snapshots. */
+    /** Call often: what the replicas keep for others that lag grows with every entry. */
     public void limitTails() {
-        long excess = -context.settings.get(Setting.TAIL_BYTES);
-        for (Replica replica : all) {
-            excess += replica.raft().tailBytes();
-        }
-        if (excess <= 0) {
-            return;
-        }
-        List<Replica> longestFirst = new ArrayList<>(all);
-        longestFirst.sort(Comparator.comparingLong(replica -> -replica.raft().tailBytes()));
-        // Without its tail, a snapshot would be out of date on arrival, and so would the next.
-        longestFirst.removeIf(replica ->
-                replica.raft().tailBytes() <= Math.max(replica.bytes(), SMALL_TAIL_BYTES) && sender.isSending(replica));
-        for (int i = 0; excess > 0 && i < longestFirst.size(); i++) {
-            excess -= longestFirst.get(i).raft().tailBytes();
-            longestFirst.get(i).raft().dropTail();
-        }
+        tails.limit();
     }
 
     /** A replica other than {@code except} whose claim overlaps the range. */

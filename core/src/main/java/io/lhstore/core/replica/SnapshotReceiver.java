@@ -1,6 +1,7 @@
 package io.lhstore.core.replica;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.replica.EventLog.Kind;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Messages;
 import io.lhstore.core.settings.Counter;
@@ -75,6 +76,7 @@ final class SnapshotReceiver {
         installs.values().removeIf(install -> context.now() - install.heardAt > silence);
         for (Replica replica : replicas.all()) {
             if (replica.isInstalling() && !installs.containsKey(replica.group())) {
+                replica.note(Kind.SNAPSHOTS, () -> "dropped a snapshot that was cut short");
                 replica.discard();
             }
         }
@@ -101,6 +103,10 @@ final class SnapshotReceiver {
                 || (bucket && replicas.claiming(Range.of(replica.group(), offer.getLevel()), replica) != null)) {
             return false;
         }
+        replica.note(
+                Kind.SNAPSHOTS,
+                () -> "taking a snapshot of about %d bytes from node %d, at entry %d"
+                        .formatted(offer.getBytes(), from, point.getIndex()));
         replica.beginInstall(offer.getLevel());
         Install install = new Install(offer);
         install.heardAt = context.now();
@@ -120,6 +126,7 @@ final class SnapshotReceiver {
         if (part.getLast()) {
             installs.remove(replica.group());
             context.count(Counter.SNAPSHOTS_INSTALLED);
+            replica.note(Kind.SNAPSHOTS, () -> "installed the snapshot");
             replica.install(Snapshot.newBuilder()
                     .setPoint(install.offer.getPoint())
                     .setState(install.state)

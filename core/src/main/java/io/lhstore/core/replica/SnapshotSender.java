@@ -3,6 +3,7 @@ package io.lhstore.core.replica;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Encoding;
 import io.lhstore.core.io.Rows;
+import io.lhstore.core.replica.EventLog.Kind;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
@@ -52,16 +53,12 @@ final class SnapshotSender {
                 && transfers.size() < context.settings.get(Setting.SNAPSHOTS_AT_ONCE)
                 && !restingUntil.containsKey(destination)
                 && transfers.stream().noneMatch(transfer -> transfer.destination.equals(destination))) {
-            leader.snapshotStarted(node);
+            leader.snapshotOffered(node);
             Transfer transfer = new Transfer(
                     replica, leader, destination, Encoding.of(machine.save()).toByteString());
             transfers.add(transfer);
             transfer.offer(machine);
         }
-    }
-
-    boolean isSending(Replica replica) {
-        return transfers.stream().anyMatch(transfer -> transfer.replica == replica);
     }
 
     void acknowledged(SnapshotAck ack) {
@@ -91,6 +88,7 @@ final class SnapshotSender {
         final Destination destination;
         private final Replica replica;
         private final Leader leader;
+        private final long startedAt = context.now();
         private ByteString unsentState;
         private Rows.@Nullable Export export;
 
@@ -99,6 +97,7 @@ final class SnapshotSender {
 
         private boolean ended;
         private int parts;
+        private long bytesSent;
         private @Nullable SnapshotPart unacknowledged;
         private long sentAt;
         private int attempts;
@@ -137,8 +136,13 @@ final class SnapshotSender {
                 end();
             } else if (unacknowledged.getLast()) {
                 context.count(Counter.SNAPSHOTS_SENT);
+                note("sent");
                 end();
             } else {
+                if (ack.getNumber() == 0) {
+                    leader.snapshotAccepted(
+                            destination.node, unacknowledged.getPoint().getIndex());
+                }
                 unacknowledged = null;
                 proceed();
             }
@@ -147,6 +151,7 @@ final class SnapshotSender {
         void tick() {
             boolean overdue = unacknowledged != null && context.now() - sentAt > resendMillis;
             if (replica.raft().leading() != leader || (overdue && attempts == ATTEMPTS)) {
+                note("gave up");
                 end();
             } else if (unacknowledged != null && overdue) {
                 transmit(unacknowledged);
@@ -189,11 +194,19 @@ final class SnapshotSender {
         private void transmit(SnapshotPart part) {
             attempts++;
             sentAt = context.now();
+            bytesSent += part.getSerializedSize();
             allowance -= part.getSerializedSize();
             context.counters.add(Counter.SNAPSHOT_BYTES, part.getSerializedSize());
             context.outbox.send(
                     destination.node,
                     PeerMessage.newBuilder().setSnapshotPart(part).build());
+        }
+
+        private void note(String outcome) {
+            replica.note(
+                    Kind.SNAPSHOTS,
+                    () -> "%s a snapshot to node %d, after %d bytes and %d ms"
+                            .formatted(outcome, destination.node, bytesSent, context.now() - startedAt));
         }
 
         private void doneReading() {

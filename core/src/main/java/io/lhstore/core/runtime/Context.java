@@ -32,6 +32,7 @@ public final class Context {
     public final Outbox outbox;
     public final SharedLog log;
     public final SharedRows rows;
+    public final SharedSpill spill;
 
     private int self;
     private long safePoint;
@@ -45,6 +46,7 @@ public final class Context {
         disk = new DiskWatch(environment.workers(), clock, settings);
         Environment watched = environment.with(disk);
         log = new SharedLog(watched, settings, clock, counters);
+        spill = new SharedSpill(environment, counters, settings.get(Setting.DISK_RESERVE_BYTES));
         rows = new SharedRows(watched, log, settings.get(Setting.BATCH_BYTES));
     }
 

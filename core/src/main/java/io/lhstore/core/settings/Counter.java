@@ -37,6 +37,9 @@ public enum Counter {
     SNAPSHOTS_INSTALLED,
     SNAPSHOTS_REFUSED,
     SNAPSHOT_BYTES,
+    TAIL_BYTES_SPILLED,
+    /** Entries read back from the disk for replicas that lag. */
+    TAIL_ENTRIES_READ,
     REPLICAS_DISCARDED,
     LOG_SYNCS,
     LOG_BYTES,

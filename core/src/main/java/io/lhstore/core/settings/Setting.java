@@ -24,8 +24,10 @@ public enum Setting {
     SNAPSHOT_LIMIT_MILLIS(6 * 3600_000),
     /** The log that is written between two checkpoints, and so roughly what a restart replays. */
     CHECKPOINT_BYTES(512L << 20),
-    /** Applied entries kept in memory for replicas that lag. Beyond this, they need snapshots. */
-    TAIL_BYTES(1L << 30),
+    /** Applied entries kept in memory for replicas that lag. More are spilled to disk. */
+    TAIL_BYTES(128L << 20),
+    /** The same on disk. Beyond this, those replicas need snapshots. */
+    TAIL_DISK_BYTES(16L << 30),
     /** The size of a log entry, an append, a part of a snapshot or a page, unless one value is larger. */
     BATCH_BYTES(1 << 20),
     SNAPSHOT_BYTES_PER_SECOND(64L << 20),

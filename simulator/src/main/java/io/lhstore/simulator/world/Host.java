@@ -238,7 +238,10 @@ public final class Host implements Wires.Endpoint {
         Boot() {
             disk.log().setWitness(batch -> witness.accept(batch));
             node = new Node(
-                    self, seeds.get(), settings, new Environment(this, lanes, disk.log(), disk.rows(), dice.split()));
+                    self,
+                    seeds.get(),
+                    settings,
+                    new Environment(this, lanes, disk.log(), disk.rows(), new MemorySpill(), dice.split()));
             loop.tickEvery(
                     settings.get(Setting.TICK_MILLIS) * World.MILLI,
                     () -> exitIfRemoved(() -> node.tick(clock.monotonicMillis(), clock.wallMillis())));

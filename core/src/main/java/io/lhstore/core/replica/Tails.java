@@ -1,0 +1,88 @@
+package io.lhstore.core.replica;
+
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.raft.Leader;
+import io.lhstore.raft.Tail;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+
+/**
+ * Bounds the {@link Tail}s of a node's replicas together. What does not fit in memory is spilled to disk, and what does
+ * not fit there is given up, so that the replicas that needed it get snapshots.
+ */
+final class Tails {
+    /** Until one part in this many of the disk allowance is used, a tail is kept even if a snapshot would be smaller. */
+    private static final int FREELY_USED_PARTS = 16;
+
+    private final Context context;
+    private final Collection<Replica> replicas;
+    private final long memoryLimit;
+    private final long diskLimit;
+
+    Tails(Context context, Collection<Replica> replicas) {
+        this.context = context;
+        this.replicas = replicas;
+        memoryLimit = context.settings.get(Setting.TAIL_BYTES);
+        diskLimit = context.settings.get(Setting.TAIL_DISK_BYTES);
+    }
+
+    void limit() {
+        // In a replay nobody has said yet which entries are needed, and the newest are the likeliest.
+        while (context.log.isReplaying() && total(Tail::memoryBytes) > memoryLimit) {
+            replicas.forEach(replica -> replica.raft().tail().halve());
+        }
+        if (total(Tail::memoryBytes) > memoryLimit) {
+            replicas.forEach(replica -> replica.raft().trimTail());
+            shrinkLongest(Tail::memoryBytes, memoryLimit, this::spill);
+        }
+        if (total(Tail::diskBytes) > diskLimit / FREELY_USED_PARTS) {
+            replicas.forEach(Tails::preferSmallerSnapshot);
+            shrinkLongest(
+                    Tail::diskBytes, diskLimit, replica -> replica.raft().tail().dropSpilled());
+        }
+    }
+
+    private void spill(Replica replica) {
+        Tail tail = replica.raft().tail();
+        tail.spill(entries -> context.spill.store(entries, tail::dropSpilled, replica::advance));
+    }
+
+    private static void preferSmallerSnapshot(Replica replica) {
+        Leader leader = replica.raft().leading();
+        if (leader != null && replica.raft().tail().diskBytes() > replica.bytes()) {
+            leader.keepNothingForSilent();
+        }
+    }
+
+    /** Repeats the step, which frees something if there is anything, on the longest tails until all of them fit. */
+    private void shrinkLongest(ToLongFunction<Tail> size, long limit, Consumer<Replica> step) {
+        long excess = total(size) - limit;
+        if (excess <= 0) {
+            return;
+        }
+        List<Replica> longestFirst = new ArrayList<>(replicas);
+        longestFirst.sort(Comparator.comparingLong(
+                replica -> -size.applyAsLong(replica.raft().tail())));
+        for (Replica replica : longestFirst) {
+            Tail tail = replica.raft().tail();
+            while (excess > 0 && size.applyAsLong(tail) > 0) {
+                excess -= size.applyAsLong(tail);
+                step.accept(replica);
+                excess += size.applyAsLong(tail);
+            }
+        }
+    }
+
+    private long total(ToLongFunction<Tail> size) {
+        long total = 0;
+        for (Replica replica : replicas) {
+            total += size.applyAsLong(replica.raft().tail());
+        }
+        return total;
+    }
+}

@@ -1,0 +1,88 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.MILLI;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.core.settings.Setting;
+import io.lhstore.simulator.world.Host;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a replica is sent when it has missed far more than the others keep in memory. */
+class CatchUpFaultsTest extends Script {
+    @BeforeEach
+    void keepLittleInMemory() {
+        controlNodes = 3;
+        settings = settings.with(Setting.TAIL_BYTES, 20_000).with(Setting.BATCH_BYTES, 4096);
+    }
+
+    @Test
+    void fiveMinutesAndTheirSplitsComeFromTheDiskWithNoSnapshot() {
+        start(3, 1);
+        Host away = followers(0).getFirst();
+        away.crash();
+        for (int second = 0; second < 300; second++) {
+            put("row" + second + "/", ".".repeat(1000));
+            seconds(1);
+        }
+        assertThat(counter("splits")).isPositive();
+
+        away.start();
+        awaitRest();
+        assertThat(counter("snapshots_installed")).isZero();
+        assertThat(counter("tail_entries_read")).isGreaterThan(300);
+    }
+
+    @Test
+    void aNewLeaderHasTheEntriesToo() {
+        start(3, 1);
+        Host away = followers(0).getFirst();
+        Runnable reconnect = isolate(away.port());
+        overwrite(100);
+        Runnable reconnectLeader = isolate(leader(0).port());
+        reconnect.run();
+
+        assertThat(get("row/")).startsWith("99");
+        assertThat(counter("snapshots_installed")).isZero();
+        reconnectLeader.run();
+    }
+
+    @Test
+    void beyondTheDiskAllowanceItGetsASnapshot() {
+        settings = settings.with(Setting.TAIL_DISK_BYTES, 30_000);
+        assertOneSnapshotAfter(() -> overwrite(100));
+    }
+
+    @Test
+    void aTailLongerThanItsBucketGivesWayToASnapshotOnceItTakesMuchOfTheAllowance() {
+        settings = settings.with(Setting.TAIL_DISK_BYTES, 400_000);
+        assertOneSnapshotAfter(() -> overwrite(100));
+    }
+
+    @Test
+    void aDiskThatIsShortOfRoomTakesNoTail() {
+        settings = settings.with(Setting.DISK_RESERVE_BYTES, 900_000);
+        assertOneSnapshotAfter(() -> {
+            cluster.running().forEach(host -> host.disk().log().setFull(true));
+            overwrite(100);
+            assertThat(counter("tail_bytes_spilled")).isZero();
+        });
+    }
+
+    private void assertOneSnapshotAfter(Runnable absence) {
+        start(3, 1);
+        Host away = followers(0).getFirst();
+        away.crash();
+        absence.run();
+        away.start();
+        awaitRest();
+        assertThat(counter("snapshots_installed")).isEqualTo(1);
+    }
+
+    private void overwrite(int times) {
+        for (int i = 0; i < times; i++) {
+            put("row/", i + ".".repeat(1000));
+            world.run(50 * MILLI);
+        }
+    }
+}
