@@ -99,11 +99,17 @@ final class Cluster {
             init.addMembers(host.self().toBuilder().setId(init.getMembersCount() + 1));
         }
         List<Response> answers = new ArrayList<>();
-        probe.ask(
-                hosts.getFirst(),
-                Request.newBuilder().setAdmin(AdminRequest.newBuilder().setInit(init)),
-                answers::add);
-        world.runUntil(() -> !answers.isEmpty(), 10 * SECOND);
+        for (int i = 0; i < 500 && answers.isEmpty(); i++) {
+            probe.ask(
+                    hosts.getFirst(),
+                    Request.newBuilder().setAdmin(AdminRequest.newBuilder().setInit(init)),
+                    answer -> {
+                        if (answer.getCode() != Response.Code.RETRY) {
+                            answers.add(answer);
+                        }
+                    });
+            world.runUntil(() -> !answers.isEmpty(), 20 * MILLI);
+        }
         Violation.unless(
                 !answers.isEmpty() && answers.getFirst().getCode() == Response.Code.OK, () -> "init got " + answers);
         followTable();

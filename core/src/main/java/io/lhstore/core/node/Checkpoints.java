@@ -48,6 +48,7 @@ final class Checkpoints {
         Checkpoint checkpoint =
                 Messages.parseCopy(Checkpoint.parser(), environment.rows().checkpoint());
         long rowsSequence = environment.rows().sequence();
+        membership.ownership.restore(checkpoint.getOwner());
         follow(checkpoint.getTable());
         context.raiseSafePoint(checkpoint.getSafePoint());
         checkpoint.getReplicasList().forEach(replicas::restore);
@@ -61,6 +62,7 @@ final class Checkpoints {
         }
         context.rows.writeReplayed(replayedSequence, true);
         context.log.endReplay(replayedSequence, replayedBytes);
+        membership.ownership.adopt(replicas);
     }
 
     /** What a restart would replay. */
@@ -78,7 +80,7 @@ final class Checkpoints {
             return;
         }
         Checkpoint.Builder checkpoint =
-                Checkpoint.newBuilder().setTable(context.layout.since(0)).setSafePoint(context.safePoint());
+                Checkpoint.newBuilder().setTable(context.layout.since(0)).setSafePoint(context.safePoint()).setOwner(membership.ownership.owner());
         List<Encoding> saved = replicas.save();
         long sequence = context.log.sync();
         saving = true;
@@ -121,6 +123,8 @@ final class Checkpoints {
         for (LogRecord record : batch.getRecordsList()) {
             if (record.hasTable()) {
                 follow(record.getTable());
+            } else if (record.hasOwner()) {
+                membership.ownership.restore(record.getOwner());
             } else if (record.hasSafePoint()) {
                 context.raiseSafePoint(record.getSafePoint());
             } else {

@@ -1,5 +1,9 @@
 package io.lhstore.core.node;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.function.Consumer;
+import io.lhstore.protocol.wire.Frame;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.control.Genesis;
 import io.lhstore.core.replica.Replica;
@@ -22,35 +26,37 @@ import io.lhstore.protocol.wire.Snapshot;
 import io.lhstore.protocol.wire.Table;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Which cluster this node is in, and under which id: finding that out, keeping to it, and following the table. */
 final class Membership {
+    private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+
+    final Ownership ownership;
     private final Member started;
-    private final List<String> seeds;
+    private final Seeds seeds;
+    private final Founding founding;
     private final Context context;
     private final Replicas replicas;
     private final Period asking;
-    private final Set<Integer> foreignNodes = new HashSet<>();
 
     /** The groups that the table had here when the disk was found empty, until they are proven here or gone. */
     private final List<Integer> unfilled = new ArrayList<>();
 
-    /** One of the seeds has answered from this node's own cluster. */
+    /** Some node of its own cluster has been heard. */
     private boolean welcomed;
+
+    private boolean warnedOfInvitation;
 
     /** After {@code init}, the other members are told this many more times. */
     private int announcements;
 
     Membership(Member started, List<String> seeds, Context context, Replicas replicas) {
         this.started = started;
-        this.seeds = seeds.stream()
-                .filter(seed -> !seed.equals(started.getAddress()))
-                .distinct()
-                .toList();
+        this.seeds = new Seeds(seeds, started.getAddress(), context);
+        ownership = new Ownership(started.getAddress(), context);
+        founding = new Founding(started.getAddress(), context, ownership, this.seeds);
         this.context = context;
         this.replicas = replicas;
         asking = context.every(Setting.REPORT_MILLIS);
@@ -71,7 +77,7 @@ final class Membership {
     }
 
     List<String> seeds() {
-        return seeds;
+        return seeds.addresses();
     }
 
     void tick() {
@@ -79,82 +85,122 @@ final class Membership {
             return;
         }
         unfilled.removeIf(group -> !isPlacedHere(context.layout.placement(group)) || isProven(group));
-        if (!(isMember() && welcomed) && !seeds.isEmpty()) {
-            context.outbox.send(
-                    seeds.get(context.random.nextInt(seeds.size())),
-                    PeerMessage.newBuilder().setJoin(self()).build());
+        if (!isMember()) {
+            seeds.survey(self());
         }
-        if (announcements > 0) {
-            announcements--;
+        if (isMember() ? !welcomed : mayJoin(seeds.cluster())) {
+            seeds.askOne(self());
+        }
+        // While a member is missing, the first table may be the last, and no leader be there to invite it.
+        if (announcements > 0 || (context.self() == 1 && context.layout.version() == 1)) {
+            announcements = Math.max(0, announcements - 1);
             context.layout.members().stream()
                     .filter(member -> member.getId() != context.self() && context.peers.heardAt(member.getId()) == 0)
                     .forEach(member -> welcome(member.getAddress(), 0));
         }
     }
 
-    /** A member that came back with an empty disk may know of no node that is still in the cluster. */
+    /** A node that stopped between its pledge and its welcome may have no {@code --join} to go by. */
     void inviteSilentMember() {
         List<Member> silent = context.layout.members().stream()
                 .filter(member -> member.getState() == Member.State.DOWN)
                 .toList();
         if (!silent.isEmpty()) {
-            context.outbox.send(
-                    silent.get(context.random.nextInt(silent.size())).getAddress(),
-                    PeerMessage.newBuilder().setJoin(self()).build());
+            seeds.join(silent.get(context.random.nextInt(silent.size())).getAddress(), self());
         }
     }
 
-    /** A node with no cluster asks whoever has called it. */
-    void onInvitation(Member inviter) {
-        if (inviter.getId() != 0) {
-            context.outbox.send(
-                    inviter.getAddress(),
-                    PeerMessage.newBuilder().setJoin(self()).build());
+    /**
+     * Takes the messages that may come from outside the cluster, and ignores the others.
+     *
+     * @param admit gets a node that needs an id from the control group
+     */
+    void receive(Frame frame, PeerMessage message, Consumer<Member> admit) {
+        welcomed |= isMember() && frame.getCluster() == cluster();
+        if (message.hasWelcome()) {
+            onWelcome(frame.getFrom(), message.getWelcome());
+        } else if (message.hasPledgeRequest()) {
+            founding.onRequest(message.getPledgeRequest());
+        } else if (message.hasPledge()) {
+            founding.onAnswer(message.getPledge());
+        } else if (message.hasJoin() && isMember()) {
+            answerJoin(message.getJoin(), admit);
+        } else if (message.hasJoin() && frame.getCluster() != 0) {
+            onInvitation(frame.getCluster(), message.getJoin());
         }
     }
 
-    /** @throws IllegalArgumentException with a message for the operator */
-    void init(AdminRequest.Init init) {
+    /**
+     * Call until it returns no address: those are the nodes that have yet to agree.
+     *
+     * @throws IllegalArgumentException with a message for the operator
+     */
+    List<String> init(AdminRequest.Init init) {
         if (isMember()) {
-            if (init.getParameters().getCluster() != context.layout.parameters().getCluster()) {
+            if (init.getParameters().getCluster() != cluster()) {
                 throw new IllegalArgumentException("this node is already in a cluster");
             }
-            return;
+            return List.of();
         }
         Table table = Genesis.table(init);
         Member listed = listed(table.getMembersList(), started.getAddress());
         if (listed == null || listed.getId() != 1) {
             throw new IllegalArgumentException("init must go to the first member, by its advertised address");
         }
-        enter(table);
-        welcomed = true;
-        announcements = 25;
-        asking.makeDue();
+        List<String> missing = founding.canvass(table);
+        if (missing.isEmpty()) {
+            enter(table, listed);
+            announcements = 25;
+            asking.makeDue();
+        }
+        return missing;
     }
 
-    /** Returns false if the node that asks has no id yet, and needs one from the control group. */
-    boolean answerJoin(Member joiner) {
-        boolean listed = listed(context.layout.members(), joiner.getAddress()) != null;
+    private long cluster() {
+        return context.layout.parameters().getCluster();
+    }
+
+    /** That a cluster lists this address proves nothing: the address may have been another machine's. */
+    private boolean mayJoin(long cluster) {
+        return cluster != 0
+                && (cluster == ownership.owner().getCluster()
+                        || (cluster == seeds.cluster() && !founding.isPledgedAgainst(cluster)));
+    }
+
+    private void onInvitation(long cluster, Member inviter) {
+        if (mayJoin(cluster)) {
+            seeds.join(inviter.getAddress(), self());
+        } else if (!warnedOfInvitation && context.now() > Seeds.PATIENCE_MILLIS) {
+            warnedOfInvitation = true;
+            LOG.warn(
+                    "The cluster of {} expects a node at this address, but --join does not lead there. If this node is"
+                            + " meant to be in it, start it with --join {}",
+                    inviter.getAddress(),
+                    inviter.getAddress());
+        }
+    }
+
+    private void answerJoin(Member joiner, Consumer<Member> admit) {
         if (joiner.getId() != 0) {
             welcome(joiner.getAddress(), context.layout.version());
-        } else if (listed) {
+        } else if (listed(context.layout.members(), joiner.getAddress()) != null) {
             welcome(joiner.getAddress(), 0);
+        } else {
+            admit.accept(joiner);
         }
-        return listed || joiner.getId() != 0;
     }
 
-    void onWelcome(int from, Table table) {
-        if (!isMember()) {
-            if (table.getSince() == 0 && listed(table.getMembersList(), started.getAddress()) != null) {
-                enter(table);
-                welcomed = true;
+    private void onWelcome(int from, Table table) {
+        long cluster = table.getParameters().getCluster();
+        Member listed = listed(table.getMembersList(), started.getAddress());
+        if (isMember()) {
+            if (!welcomed) {
+                seeds.heardForeigner(from);
             }
-        } else if (table.getParameters().getCluster()
-                == context.layout.parameters().getCluster()) {
-            welcomed = true;
-        } else if (!welcomed && foreignNodes.add(from) && foreignNodes.size() > seeds.size() / 2) {
-            throw new MisconfiguredException("the data folder belongs to another cluster than the nodes at "
-                    + String.join(",", seeds) + ": join its own cluster, or use an empty folder");
+        } else if (table.getSince() != 0) {
+            seeds.heard(cluster);
+        } else if (listed != null && mayJoin(cluster)) {
+            enter(table, listed);
         }
     }
 
@@ -165,12 +211,7 @@ final class Membership {
         }
         context.log.append(LogRecord.newBuilder().setTable(table).build());
         if (!isMember()) {
-            Member listed = listed(context.layout.members(), started.getAddress());
-            if (listed == null) {
-                throw new MisconfiguredException("the data folder is not that of the node at " + started.getAddress()
-                        + ", or that node was removed: advertise its old address, or use an empty folder");
-            }
-            context.identify(listed.getId());
+            context.identify(ownership.identify());
         }
         Member self = context.layout.member(context.self());
         if (self == null || self.getState() == Member.State.REMOVED) {
@@ -181,10 +222,13 @@ final class Membership {
     }
 
     /**
-     * Joins with an empty disk. A group that has never reported starts here as {@code init} made it. If it has in
-     * fact moved on, this replica is no different from an old copy, which the restart rule allows for.
+     * Joins with an empty disk. A group that has never reported starts here as {@code init} made it. Only the
+     * folder that was pledged to the cluster can be sure that no earlier one held more of it.
      */
-    private void enter(Table table) {
+    private void enter(Table table, Member listed) {
+        boolean firstDisk = ownership.owner().getCluster() == table.getParameters().getCluster();
+        ownership.record(table.getParameters().getCluster(), listed.getId());
+        welcomed = true;
         follow(table);
         table.getPlacementsList().stream()
                 .filter(this::isPlacedHere)
@@ -200,7 +244,7 @@ final class Membership {
                         .setIndex(1)
                         .setConfigurationIndex(1)
                         .setConfiguration(Configuration.newBuilder().addAllVoters(placement.getReplicasList()));
-                replicas.obtain(group)
+                (firstDisk ? replicas.obtain(group) : replicas.encounter(group))
                         .install(Snapshot.newBuilder()
                                 .setPoint(origin)
                                 .setState(state)
@@ -239,7 +283,7 @@ final class Membership {
                 PeerMessage.newBuilder().setWelcome(context.layout.since(since)).build());
     }
 
-    private static @Nullable Member listed(Collection<Member> members, String address) {
+    static @Nullable Member listed(Collection<Member> members, String address) {
         return members.stream()
                 .filter(member -> member.getAddress().equals(address) && member.getState() != Member.State.REMOVED)
                 .findFirst()

@@ -91,13 +91,7 @@ public final class Node {
             }
         }
         for (PeerMessage message : frame.getPeerList()) {
-            if (message.hasWelcome()) {
-                membership.onWelcome(from, message.getWelcome());
-            } else if (message.hasJoin() && !membership.isMember()) {
-                membership.onInvitation(message.getJoin());
-            } else if (message.hasJoin() && !membership.answerJoin(message.getJoin())) {
-                reporter.introduce(message.getJoin());
-            }
+            membership.receive(frame, message, reporter::introduce);
         }
     }
 
@@ -124,8 +118,8 @@ public final class Node {
         } while (context.log.hasReadyActions() || router.hasWork() || replicas.hasWork());
         if (membership.isMember()) {
             lockMemory.review();
-            checkpoints.syncLog();
         }
+        checkpoints.syncLog();
         context.outbox.flush(this::sign);
     }
 
@@ -173,7 +167,7 @@ public final class Node {
                 case DIRECTIVE -> reporter.onDirective(message.getDirective());
                 case SNAPSHOT_PART -> replicas.receive(from, message.getSnapshotPart(), context.disk.isFull());
                 case SNAPSHOT_ACK -> replicas.receive(message.getSnapshotAck());
-                case JOIN, WELCOME, KIND_NOT_SET -> {}
+                case JOIN, WELCOME, PLEDGE_REQUEST, PLEDGE, KIND_NOT_SET -> {}
             }
         }
     }
@@ -214,8 +208,10 @@ public final class Node {
 
     private Response.Builder init(AdminRequest.Init init) {
         try {
-            membership.init(init);
-            return Response.newBuilder();
+            List<String> missing = membership.init(init);
+            return missing.isEmpty()
+                    ? Response.newBuilder()
+                    : refusal(Code.RETRY, "the first node has no answer from " + String.join(", ", missing));
         } catch (IllegalArgumentException e) {
             return refusal(Code.INVALID, String.valueOf(e.getMessage()));
         }

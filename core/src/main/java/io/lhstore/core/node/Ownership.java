@@ -1,0 +1,88 @@
+package io.lhstore.core.node;
+
+import io.lhstore.core.replica.Replica;
+import io.lhstore.core.replica.Replicas;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.Configuration;
+import io.lhstore.protocol.wire.LogRecord;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.Owner;
+import io.lhstore.protocol.wire.Placement;
+import java.util.Objects;
+
+/** Whose the data folder is. Under any other id, a node would delete the replicas that the table has elsewhere. */
+final class Ownership {
+    private final String address;
+    private final Context context;
+    private Owner owner = Owner.getDefaultInstance();
+
+    Ownership(String address, Context context) {
+        this.address = address;
+        this.context = context;
+    }
+
+    Owner owner() {
+        return owner;
+    }
+
+    /** From a checkpoint or the log. */
+    void restore(Owner saved) {
+        owner = saved;
+    }
+
+    /** @param node 0 while the folder is only pledged to the cluster */
+    void record(long cluster, int node) {
+        owner = Owner.newBuilder().setCluster(cluster).setNode(node).build();
+        context.log.append(LogRecord.newBuilder().setOwner(owner).build());
+    }
+
+    /** This node's id in the folder's first table. Only a folder that names no owner goes by the address. */
+    int identify() {
+        Member member = owner.getNode() != 0
+                ? context.layout.member(owner.getNode())
+                : Membership.listed(context.layout.members(), address);
+        if (member == null) {
+            throw new MisconfiguredException("the data folder is not that of the node at " + address
+                    + ", or that node was removed: advertise its old address, or use an empty folder");
+        }
+        if (!member.getAddress().equals(address)) {
+            throw belongsTo(member);
+        }
+        return member.getId();
+    }
+
+    /** Release 0.1.0 recorded no owner. The replicas tell instead: a folder holds only groups that name its node. */
+    void adopt(Replicas replicas) {
+        if (owner.getNode() != 0 || context.self() == 0) {
+            return;
+        }
+        Member likeliest = Objects.requireNonNull(context.layout.member(context.self()));
+        int[] named = new int[context.layout.members().size() + 1];
+        for (Replica replica : replicas.all()) {
+            if (replica.machine() != null) {
+                Configuration configuration = replica.raft().configuration();
+                Placement placement = context.layout.placement(replica.group());
+                for (int id = 1; id < named.length; id++) {
+                    boolean names = configuration.getVotersList().contains(id)
+                            || configuration.getLearnersList().contains(id)
+                            || (placement != null && Layout.names(placement, id));
+                    named[id] += names ? 1 : 0;
+                }
+            }
+        }
+        for (Member member : context.layout.members()) {
+            likeliest = named[member.getId()] > named[likeliest.getId()] ? member : likeliest;
+        }
+        if (likeliest.getId() != context.self()) {
+            throw belongsTo(likeliest);
+        }
+        record(context.layout.parameters().getCluster(), context.self());
+    }
+
+    private MisconfiguredException belongsTo(Member member) {
+        return new MisconfiguredException("the data folder is not that of the node at " + address + ", but of node "
+                + member.getId() + " at " + member.getAddress()
+                + ": start each folder at its own address, or use an empty one. Nothing was changed");
+    }
+}

@@ -1,0 +1,78 @@
+package io.lhstore.core.node;
+
+import io.lhstore.core.runtime.Context;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.PeerMessage;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The addresses of {@code --join}, and which cluster they lead to. Any of them may have passed to another by now. */
+final class Seeds {
+    /** How long an answer counts, and how long the slower seeds get to contradict the faster ones. */
+    static final int PATIENCE_MILLIS = 3000;
+
+    /** A join with an id is answered, and admits nobody. */
+    private static final int NO_SUCH_NODE = -1;
+
+    private static final int ASKED_AT_ONCE = 8;
+
+    private final List<String> addresses;
+    private final Context context;
+    private final Map<Long, Long> heardAtByCluster = new TreeMap<>();
+    private final Set<Integer> foreignNodes = new HashSet<>();
+    private int next;
+
+    Seeds(List<String> given, String self, Context context) {
+        addresses = given.stream().filter(seed -> !seed.equals(self)).distinct().toList();
+        this.context = context;
+    }
+
+    List<String> addresses() {
+        return addresses;
+    }
+
+    void askOne(Member self) {
+        if (!addresses.isEmpty()) {
+            join(addresses.get(context.random.nextInt(addresses.size())), self);
+        }
+    }
+
+    /** Asks which cluster they are in, with no effect on it. */
+    void survey(Member self) {
+        heardAtByCluster.values().removeIf(heardAt -> context.now() - heardAt > PATIENCE_MILLIS);
+        for (int i = 0; i < Math.min(ASKED_AT_ONCE, addresses.size()); i++) {
+            next = (next + 1) % addresses.size();
+            join(addresses.get(next), self.toBuilder().setId(NO_SUCH_NODE).build());
+        }
+    }
+
+    /** An answer to the survey. */
+    void heard(long cluster) {
+        heardAtByCluster.put(cluster, context.now());
+        if (heardAtByCluster.size() > 1) {
+            throw new MisconfiguredException("the nodes at " + String.join(",", addresses)
+                    + " belong to different clusters: give --join only the nodes of the one to join");
+        }
+    }
+
+    /** 0 if no seed has lately answered from a cluster. */
+    long cluster() {
+        return heardAtByCluster.keySet().stream().findFirst().orElse(0L);
+    }
+
+    /** For a member that has yet to hear from its own cluster. */
+    void heardForeigner(int node) {
+        foreignNodes.add(node);
+        if (foreignNodes.size() > addresses.size() / 2 && context.now() > PATIENCE_MILLIS) {
+            throw new MisconfiguredException("the data folder belongs to another cluster than the nodes at "
+                    + String.join(",", addresses) + ": join its own cluster, or use an empty folder");
+        }
+    }
+
+    void join(String address, Member self) {
+        context.outbox.send(address, PeerMessage.newBuilder().setJoin(self).build());
+    }
+}
