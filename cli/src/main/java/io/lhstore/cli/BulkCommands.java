@@ -5,8 +5,8 @@ import io.lhstore.cli.bulk.Backup;
 import io.lhstore.cli.bulk.Durable;
 import io.lhstore.cli.bulk.JsonLines;
 import io.lhstore.cli.bulk.Progress;
+import io.lhstore.cli.bulk.RestoreMark;
 import io.lhstore.cli.text.BadInputException;
-import io.lhstore.client.Entry;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import java.io.IOException;
@@ -15,7 +15,6 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -130,7 +129,7 @@ final class BulkCommands {
         @Option(names = "--check", description = "Only check the backup. Needs no cluster.")
         boolean onlyCheck;
 
-        @Option(names = "--resume", description = "Finish a restore that was interrupted: write over what is there.")
+        @Option(names = "--resume", description = "Finish a restore of this backup that was interrupted.")
         boolean resume;
 
         @Mixin
@@ -144,25 +143,15 @@ final class BulkCommands {
                 return Exit.DONE;
             }
             try (Store store = cluster.connect()) {
-                if (!resume) {
-                    requireEmpty(store);
-                }
+                RestoreMark.set(
+                        store, "%d keys as of timestamp %d".formatted(backup.keys(), backup.timestamp()), resume);
                 // Applications may have stored timestamps, so the new cluster must not issue those again.
                 store.admin().advanceOracle(backup.timestamp());
                 Progress progress = new Progress(System.err, "restored");
                 backup.restore(store, progress);
+                RestoreMark.clear(store);
                 System.err.println(progress);
                 return Exit.DONE;
-            }
-        }
-
-        private static void requireEmpty(Store store) {
-            try (Snapshot snapshot = store.snapshot();
-                    Stream<Entry> entries = snapshot.scan()) {
-                if (entries.findAny().isPresent()) {
-                    throw new BadInputException(
-                            "the cluster is not empty, so nothing was restored (to finish an interrupted restore, add --resume)");
-                }
             }
         }
     }

@@ -118,7 +118,11 @@ class BulkCommandsTest {
             Cli.Result again = target.run("restore", "backup");
             assertThat(again.code()).isEqualTo(2);
             assertThat(again.err()).contains("not empty");
-            target.run("restore", "backup", "--resume").ok();
+            target.run("put", "together0", "live").ok();
+            Cli.Result resumed = target.run("restore", "backup", "--resume");
+            assertThat(resumed.code()).isEqualTo(2);
+            assertThat(resumed.err()).contains("no interrupted restore");
+            assertThat(target.run("get", "together0").ok()).isEqualTo("live\n");
         }
     }
 

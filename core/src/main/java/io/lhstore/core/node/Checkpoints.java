@@ -79,8 +79,10 @@ final class Checkpoints {
             context.log.sync();
             return;
         }
-        Checkpoint.Builder checkpoint =
-                Checkpoint.newBuilder().setTable(context.layout.since(0)).setSafePoint(context.safePoint()).setOwner(membership.ownership.owner());
+        Checkpoint.Builder checkpoint = Checkpoint.newBuilder()
+                .setTable(context.layout.since(0))
+                .setSafePoint(context.safePoint())
+                .setOwner(membership.ownership.owner());
         List<Encoding> saved = replicas.save();
         long sequence = context.log.sync();
         saving = true;

@@ -59,7 +59,8 @@ final class Founding {
         List<String> members =
                 first.getMembersList().stream().map(Member::getAddress).toList();
         List<String> missing = members.stream()
-                .filter(member -> !pledges.containsKey(member) || context.now() - pledges.get(member) > PLEDGE_MILLIS / 2)
+                .filter(member ->
+                        !pledges.containsKey(member) || context.now() - pledges.get(member) > PLEDGE_MILLIS / 2)
                 .toList();
         if (!missing.isEmpty() && asking.isDue()) {
             Pledge.Builder request = Pledge.newBuilder().setCluster(attempt).setFrom(address);

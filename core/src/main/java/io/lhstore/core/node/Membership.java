@@ -1,9 +1,5 @@
 package io.lhstore.core.node;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.function.Consumer;
-import io.lhstore.protocol.wire.Frame;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.control.Genesis;
 import io.lhstore.core.replica.Replica;
@@ -17,6 +13,7 @@ import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketState;
 import io.lhstore.protocol.wire.Configuration;
+import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.LogPoint;
 import io.lhstore.protocol.wire.LogRecord;
 import io.lhstore.protocol.wire.Member;
@@ -27,7 +24,10 @@ import io.lhstore.protocol.wire.Table;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Which cluster this node is in, and under which id: finding that out, keeping to it, and following the table. */
 final class Membership {
@@ -226,7 +226,8 @@ final class Membership {
      * folder that was pledged to the cluster can be sure that no earlier one held more of it.
      */
     private void enter(Table table, Member listed) {
-        boolean firstDisk = ownership.owner().getCluster() == table.getParameters().getCluster();
+        boolean firstDisk =
+                ownership.owner().getCluster() == table.getParameters().getCluster();
         ownership.record(table.getParameters().getCluster(), listed.getId());
         welcomed = true;
         follow(table);
