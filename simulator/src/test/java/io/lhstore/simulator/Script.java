@@ -11,6 +11,7 @@ import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Options;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.FeatureLevel;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -51,6 +52,8 @@ abstract class Script {
     /** Nodes of their own for the control group and the oracle, which come first. */
     int controlNodes;
 
+    int featureLevel = FeatureLevel.SUPPORTED;
+
     Cluster cluster;
     Client someone;
 
@@ -59,7 +62,8 @@ abstract class Script {
 
     void start(int nodes, int buckets) {
         cluster = new Cluster(world, settings, () -> Hardware.STEADY, 1, 1);
-        IntStream.range(0, controlNodes + nodes).forEach(i -> cluster.add(i < controlNodes ? Role.CONTROL : Role.ANY));
+        IntStream.range(0, controlNodes + nodes)
+                .forEach(i -> cluster.add(i < controlNodes ? Role.CONTROL : Role.ANY, featureLevel));
         cluster.init(Parameters.newBuilder()
                 .setReplicas(replicas)
                 .setInitialBuckets(buckets)

@@ -18,6 +18,7 @@ import io.lhstore.core.settings.Settings;
 import io.lhstore.core.txn.BucketService;
 import io.lhstore.core.txn.RecentWrites;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketState;
 import io.lhstore.protocol.wire.Frame;
@@ -186,24 +187,26 @@ public final class Node {
         }
     }
 
-    /** Null if the request is for a group's leader. One with no operation is a ping. */
+    /** Null if the request is for the router, which also refuses what nobody knows. */
     private Response.@Nullable Builder answerForThisNode(Request request) {
-        AdminRequest admin = request.getAdmin();
-        if (request.hasInspect()) {
-            return Response.newBuilder().setInfo(inspect(request.getInspect()));
-        } else if (admin.hasInit()) {
-            return init(admin.getInit());
-        } else if (!membership.isMember()) {
+        Operation operation = Operation.of(request);
+        if (!membership.isMember() && operation != Operation.INSPECT && operation != Operation.INIT) {
             return refusal(Code.NOT_INITIALIZED, "the node is in no cluster yet: run `lhstore init`, or check --join");
-        } else if (request.hasFetchTable()) {
-            return Response.newBuilder()
-                    .setTable(context.layout.since(request.getFetchTable().getSince()));
-        } else if (admin.hasTrust()) {
-            return trustDisk(true)
-                    ? Response.newBuilder()
-                    : refusal(Code.INVALID, "the node started with an empty or damaged disk, which can't be current");
         }
-        return request.getOperationCase() == Request.OperationCase.OPERATION_NOT_SET ? Response.newBuilder() : null;
+        return switch (operation) {
+            case PING -> Response.newBuilder();
+            case INSPECT -> Response.newBuilder().setInfo(inspect(request.getInspect()));
+            case INIT -> init(request.getAdmin().getInit());
+            case FETCH_TABLE ->
+                Response.newBuilder()
+                        .setTable(context.layout.since(request.getFetchTable().getSince()));
+            case TRUST ->
+                trustDisk(true)
+                        ? Response.newBuilder()
+                        : refusal(
+                                Code.INVALID, "the node started with an empty or damaged disk, which can't be current");
+            default -> null;
+        };
     }
 
     private Response.Builder init(AdminRequest.Init init) {

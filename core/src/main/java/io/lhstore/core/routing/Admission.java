@@ -4,6 +4,7 @@ import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response.Code;
 
@@ -36,10 +37,11 @@ public final class Admission {
     /** Counts the call as in progress. If it may not go on, answers it and returns false. */
     boolean enter(Call call) {
         Request request = call.request();
-        boolean backlogged = request.hasPrewrite() && prewriteBytes + context.backlogBytes() > backlogLimit;
+        Operation.Stage stage = Operation.of(request).stage();
+        boolean backlogged = stage == Operation.Stage.LOCK && prewriteBytes + context.backlogBytes() > backlogLimit;
         requests++;
         prewriteBytes += bytesOf(request);
-        if (backlogged || Math.max(requests, context.rows.unfinishedReads()) > limitFor(request)) {
+        if (backlogged || Math.max(requests, context.rows.unfinishedReads()) > limitFor(stage)) {
             context.count(Counter.OVERLOAD_REFUSALS);
             call.reply(Code.OVERLOADED, "node " + context.self() + " is overloaded");
         }
@@ -47,11 +49,12 @@ public final class Admission {
     }
 
     /** Reads and turns wait for locks, so they must leave room for the prewrites that the locks' owners still need. */
-    private long limitFor(Request request) {
-        if (request.hasGet() || request.hasScan() || request.hasTurn()) {
-            return requestLimit;
-        }
-        return request.hasPrewrite() ? requestLimit * 3 / 2 : requestLimit * 2;
+    private long limitFor(Operation.Stage stage) {
+        return switch (stage) {
+            case READ -> requestLimit;
+            case LOCK -> requestLimit * 3 / 2;
+            case FINISH, OTHER -> requestLimit * 2;
+        };
     }
 
     /** For a call that this node is about to serve itself. */

@@ -8,6 +8,7 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Placement;
@@ -72,12 +73,15 @@ public final class Directory {
     }
 
     int groupOf(Request request) {
-        if (request.hasTimestamps() || request.getAdmin().hasAdvanceOracle()) {
-            return Groups.ORACLE;
-        }
-        if (request.hasAdmin()) {
-            return Groups.CONTROL;
-        }
+        return switch (Operation.of(request).target()) {
+            case BUCKET -> bucketOf(request);
+            case ORACLE -> Groups.ORACLE;
+            case CONTROL -> Groups.CONTROL;
+            case NODE -> throw new IllegalArgumentException("not for a group: " + Operation.of(request));
+        };
+    }
+
+    private int bucketOf(Request request) {
         long position = Keys.position(request.getKey());
         long hash = Long.reverse(position);
         Replica addressed = replicas.find(request.getBucket());

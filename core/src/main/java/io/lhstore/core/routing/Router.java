@@ -12,7 +12,9 @@ import io.lhstore.core.txn.Scans;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
@@ -176,8 +178,13 @@ public final class Router {
         if (!admission.enter(call)) {
             return;
         }
-        String problem = source == Source.CLIENT ? Validation.problem(request) : null;
-        if (problem != null) {
+        Operation operation = Operation.of(request);
+        String problem = source == Source.CLIENT ? operation.problem(request) : null;
+        if (operation.target() == Operation.Target.NODE) {
+            call.reply(Code.UNSUPPORTED, "node " + context.self() + " does not support this operation");
+        } else if (source == Source.CLIENT && operation.featureLevel() > context.layout.featureLevel()) {
+            refuseUntilUpgraded(call, operation.featureLevel());
+        } else if (problem != null) {
             call.reply(Code.INVALID, problem);
         } else if (source == Source.CLIENT && request.hasTimestamps()) {
             call.group = Groups.ORACLE;
@@ -190,6 +197,15 @@ public final class Router {
                 calls.add(call);
             }
         }
+    }
+
+    /** If no member is in the way, the level is about to rise, or has risen and this node has yet to hear. */
+    private void refuseUntilUpgraded(Call call, int level) {
+        boolean soon = context.layout.members().stream()
+                .allMatch(member -> member.getState() == Member.State.REMOVED || member.getFeatureLevel() >= level);
+        call.reply(
+                soon ? Code.RETRY : Code.UNSUPPORTED,
+                "this needs feature level " + level + ": finish upgrading the nodes");
     }
 
     private void route(RoutedCall call) {

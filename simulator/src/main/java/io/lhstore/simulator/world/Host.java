@@ -32,7 +32,7 @@ public final class Host implements Wires.Endpoint {
     private final World world;
     private final Wires wires;
     private final Dice dice;
-    private final Member self;
+    private Member self;
     private final Supplier<List<String>> seeds;
     private final Settings settings;
     private final Hardware hardware;
@@ -89,6 +89,11 @@ public final class Host implements Wires.Endpoint {
     public void destroy() {
         crash();
         destroyed = true;
+    }
+
+    /** From the next start on, the node is of a release that supports this level. */
+    public void install(int featureLevel) {
+        self = self.toBuilder().setFeatureLevel(featureLevel).build();
     }
 
     public boolean isDestroyed() {
