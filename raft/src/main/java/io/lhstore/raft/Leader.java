@@ -103,6 +103,11 @@ public final class Leader {
                         && progress.sent >= raft.commit();
     }
 
+    /** Whether a majority is healthy and has room on its disks. */
+    public boolean hasRoom() {
+        return healthyVoters().filter(node -> !host.isFull(node)).count() >= Quorum.majority(voters.size());
+    }
+
     /** Names the replicas that still have to be sent committed entries. */
     public void forEachLagging(IntConsumer node) {
         for (Progress follower : followers) {
@@ -161,7 +166,9 @@ public final class Leader {
         for (Progress follower : followers) {
             follower.catchUp.beat(raft.tuning().heartbeatMillis(), groupsLaggingWith(follower));
         }
-        List<Integer> fit = healthyVoters().filter(node -> node != self.node).toList();
+        List<Integer> fit = healthyVoters()
+                .filter(node -> node != self.node && host.isFit(node))
+                .toList();
         heir = fit.isEmpty() ? 0 : host.chooseHeir(fit);
         heartbeat();
         if (!self.voter && isCurrent() && log.configurationIndex() <= raft.commit()) {
@@ -276,7 +283,9 @@ public final class Leader {
         follower.heardAt = host.now();
         follower.probing = true;
         follower.match.lower(0);
-        host.snapshotNeeded(follower.node);
+        if (!isSpared(follower)) {
+            host.snapshotNeeded(follower.node);
+        }
     }
 
     private void synced(long index) {
@@ -306,9 +315,11 @@ public final class Leader {
         confirmedRound = Math.max(confirmedRound, Quorum.highest(voters, p -> p.round));
     }
 
-    /** Asks those first who confirmed most recently. */
+    /** Asks those first who confirmed most recently, and of equals the fit ones. */
     private void askToConfirm(int count) {
-        followers.sort((a, b) -> Long.compare(b.round.proven, a.round.proven));
+        followers.sort((a, b) -> a.round.proven != b.round.proven
+                ? Long.compare(b.round.proven, a.round.proven)
+                : Boolean.compare(host.isFit(b.node), host.isFit(a.node)));
         RaftMessage confirm = raft.message(Kind.CONFIRM).setRound(startedRound).build();
         int asked = 0;
         for (Progress follower : followers) {
@@ -318,7 +329,15 @@ public final class Leader {
         }
     }
 
+    /** A replica on a full disk is left behind like a dead one, for as long as the others can do without it. */
+    private boolean isSpared(Progress follower) {
+        return host.isFull(follower.node) && hasRoom();
+    }
+
     private void sendEntries(Progress follower) {
+        if (follower.sent < log.last() && isSpared(follower)) {
+            return;
+        }
         long window = (long) WINDOW * raft.tuning().appendBytes();
         boolean paced = false;
         if (follower.sent < raft.commit()) {

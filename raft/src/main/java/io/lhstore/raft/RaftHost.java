@@ -31,6 +31,16 @@ public interface RaftHost {
     /** Picks one of these followers to succeed this node in this group, so that its groups would be shared out evenly. */
     int chooseHeir(List<Integer> followers);
 
+    /** Whether that node's disk is so full that it should be sent only what the group can't commit without it. */
+    default boolean isFull(int node) {
+        return false;
+    }
+
+    /** Whether that node, which may be this one, is neither slow nor otherwise in trouble. */
+    default boolean isFit(int node) {
+        return true;
+    }
+
     /** False while the node should leave leading to others, as when its disk hangs. */
     boolean fitToLead();
 }

@@ -1,6 +1,7 @@
 package io.lhstore.core.replica;
 
 import io.lhstore.core.runtime.Context;
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.LogEntry;
 import io.lhstore.protocol.wire.LogRecord;
 import io.lhstore.protocol.wire.RaftMessage;
@@ -61,6 +62,16 @@ record ReplicaHost(Replica replica, Context context, Replicas replicas) implemen
         int heir = Collections.min(followers, Comparator.comparingInt(node -> replicas.heirsByNode.get((int) node)));
         replicas.heirsByNode.addTo(heir, 1);
         return heir;
+    }
+
+    @Override
+    public boolean isFull(int node) {
+        return Groups.isBucket(replica.group()) && context.fitness.isFull(node);
+    }
+
+    @Override
+    public boolean isFit(int node) {
+        return context.fitness.isFit(node);
     }
 
     @Override

@@ -97,9 +97,11 @@ final class SnapshotReceiver {
                 && installs.size() >= 2 * context.settings.get(Setting.SNAPSHOTS_AT_ONCE);
         // A member that missed the group's move could otherwise revive it on emptied former members.
         boolean outdated = replicas.mover.isRemoved(replica.group(), point.getConfigurationIndex());
+        // A leader offers a full node its own bucket again only when the group can't do without it.
+        boolean noRoom = diskFull && !replicas.mover.isHome(replica.group());
         if (useless
                 || outdated
-                || (bucket && (busy || diskFull))
+                || (bucket && (busy || noRoom))
                 || (bucket && replicas.claiming(Range.of(replica.group(), offer.getLevel()), replica) != null)) {
             return false;
         }
