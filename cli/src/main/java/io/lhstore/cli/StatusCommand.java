@@ -47,7 +47,7 @@ final class StatusCommand extends AdminCommand {
         System.out.printf(
                 """
                 health    %s
-                may fail  %d more %s without loss of service
+                may fail  %d more %s%s without loss of service
                 file      %,d buckets: level %d, split pointer %,d
                 replicas  %d of each bucket; %,d under-replicated, %,d without a leader, %,d moving
                 locks     %,d
@@ -57,6 +57,7 @@ final class StatusCommand extends AdminCommand {
                 status.healthy() ? "healthy" : "NOT HEALTHY",
                 status.mayFail(),
                 status.mayFail() == 1 ? "node" : "nodes",
+                zonesThatMayFail(status),
                 status.buckets(),
                 status.level(),
                 status.splitPointer(),
@@ -68,6 +69,16 @@ final class StatusCommand extends AdminCommand {
                 status.forwards().one(),
                 status.forwards().two(),
                 status.forwards().refusedThird());
+    }
+
+    private static String zonesThatMayFail(Status status) {
+        if (status.nodes().stream().map(Status.Node::zone).distinct().count() < 2) {
+            return "";
+        }
+        int zones = status.zonesMayFail();
+        return zones == 0
+                ? ", but not every zone,"
+                : ", or %d whole %s,".formatted(zones, zones == 1 ? "zone" : "zones");
     }
 
     /** A large cluster still gets one screen: the nodes in trouble, and then the first others. */

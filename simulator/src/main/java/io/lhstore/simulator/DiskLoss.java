@@ -2,6 +2,7 @@ package io.lhstore.simulator;
 
 import static io.lhstore.simulator.world.World.MILLI;
 
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Disk;
@@ -14,15 +15,17 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The faults in which a node forgets, kept within the guarantee: one node at a time, until it is proven again. */
+/** The faults in which nodes forget, kept within the guarantee: one strike at a time, until they are proven again. */
 final class DiskLoss {
-    static final Set<Fault> FAULTS = EnumSet.of(Fault.EMPTY_DISK, Fault.OLD_DISK, Fault.BIT_FLIP, Fault.DESTRUCTION);
+    static final Set<Fault> FAULTS =
+            EnumSet.of(Fault.EMPTY_DISK, Fault.EMPTY_DISKS, Fault.OLD_DISK, Fault.BIT_FLIP, Fault.DESTRUCTION);
 
     private final Cluster cluster;
     private final Dice dice;
     private final Map<String, List<Disk>> copies = new HashMap<>();
     private final List<Host> suspects;
     private @Nullable Host forgetful;
+    private boolean severalEmptied;
 
     DiskLoss(Cluster cluster) {
         this.cluster = cluster;
@@ -66,6 +69,34 @@ final class DiskLoss {
             host.replaceDisk((dice.nextBoolean() ? old.getLast() : dice.pick(old)).copy());
         }
         return true;
+    }
+
+    /** Returns the nodes, which are stopped. There are none if another loss is still being made good. */
+    List<Host> emptySeveral() {
+        if (!hasRecovered() || cluster.hosts().stream().anyMatch(Host::isDestroyed)) {
+            return List.of();
+        }
+        int group = dice.between(Groups.ORACLE, cluster.layout.buckets() - 1);
+        List<Host> holders = new ArrayList<>(
+                cluster.layout.replicas(group).stream().map(cluster::host).toList());
+        List<Host> emptied = new ArrayList<>();
+        // Some node must be left to know of the cluster.
+        int most = Math.min(holders.size(), cluster.running().size() - 1);
+        for (int left = Math.min(most, dice.oneOf(2, 2, 2, 3, 5)); left > 0; left--) {
+            emptied.add(holders.remove(dice.nextInt(holders.size())));
+        }
+        for (Host host : emptied) {
+            host.crash();
+            host.replaceDisk(Disk.empty());
+        }
+        suspects.addAll(emptied);
+        forgetful = null;
+        severalEmptied = true;
+        return emptied;
+    }
+
+    boolean hasEmptiedSeveral() {
+        return severalEmptied;
     }
 
     /** With a machine gone for good, a restart of another makes buckets wait until an operator vouches for disks. */

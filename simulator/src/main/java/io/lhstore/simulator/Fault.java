@@ -19,6 +19,8 @@ enum Fault {
     FULL_DISK,
     HUNG_DISK,
     EMPTY_DISK,
+    /** Of several nodes of one group at once, perhaps all. The cluster must then answer rightly or not at all. */
+    EMPTY_DISKS,
     OLD_DISK,
     BIT_FLIP,
     /** A machine never comes back. */

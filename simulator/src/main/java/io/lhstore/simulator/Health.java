@@ -178,6 +178,23 @@ final class Health {
         return true;
     }
 
+    /** Whether, in the view of any replica or of the table, too few of some group's voters are intact. */
+    boolean hasLostMajority() {
+        return placements.stream().anyMatch(placement -> isLost(placement.getGroup(), placement.getReplicasList()))
+                || replicasByGroup.values().stream()
+                        .flatMap(replicas -> replicas.values().stream())
+                        .anyMatch(replica -> isLost(
+                                replica.getGroup(), replica.getConfiguration().getVotersList()));
+    }
+
+    private boolean isLost(int group, List<Integer> voters) {
+        Map<Integer, NodeInfo.Replica> replicas = replicasByGroup.getOrDefault(group, Map.of());
+        long intact = voters.stream()
+                .filter(id -> replicas.containsKey(id) && !replicas.get(id).getEmptied())
+                .count();
+        return 2 * intact <= voters.size();
+    }
+
     private Map<Integer, NodeInfo.Replica> replicas(Placement placement) {
         return replicasByGroup.getOrDefault(placement.getGroup(), new TreeMap<>());
     }

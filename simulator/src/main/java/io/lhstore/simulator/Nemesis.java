@@ -70,6 +70,10 @@ final class Nemesis {
         keepTrusting();
     }
 
+    boolean mayHaveCostAMajority() {
+        return diskLoss.hasEmptiedSeveral();
+    }
+
     private void keepTrusting() {
         diskLoss.trustSurvivors();
         world.after(2 * SECOND, this::keepTrusting);
@@ -167,6 +171,10 @@ final class Nemesis {
                 yield () -> host.hang(List.of());
             }
             case EMPTY_DISK, OLD_DISK, BIT_FLIP, DESTRUCTION -> diskLoss.strike(fault, host) ? host::start : null;
+            case EMPTY_DISKS -> {
+                List<Host> emptied = diskLoss.emptySeveral();
+                yield emptied.isEmpty() ? null : () -> emptied.forEach(Host::start);
+            }
             case CLOCK -> upset(host.clock());
             case WORKER_DEATH -> workload.kill(dice);
             case WORKER_PAUSE -> workload.pause(dice);

@@ -89,11 +89,20 @@ public final class Simulation {
         operator.start();
         world.run(scenario.duration());
         nemesis.heal();
+        if (nemesis.mayHaveCostAMajority()) {
+            // The load goes on, for a group that came back without its history would only show it to a client.
+            world.run(10 * SECOND);
+        }
         workload.stop();
         world.after(8 * SECOND, operator::keepRemovingTheDead);
 
         world.await(PATIENCE, workload::unfinished);
         workload.check();
+        if (nemesis.mayHaveCostAMajority() && waitsForALostMajority()) {
+            world.count("runs that lost a majority", 1);
+            cluster.hosts().forEach(Host::retire);
+            return;
+        }
         // Before the audit, which would resolve the locks that it met.
         awaitRest();
         workload.audit();
@@ -121,6 +130,15 @@ public final class Simulation {
                     () -> "a group lost its leader in a run without faults: " + FrameText.of(message));
         }
         return frame;
+    }
+
+    private boolean waitsForALostMajority() {
+        for (long end = world.now() + PATIENCE / 3; world.now() < end; world.run(SECOND)) {
+            if (!new Health(cluster).hasLostMajority()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private void awaitRest() {

@@ -8,11 +8,13 @@ import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Placement;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -33,6 +35,8 @@ final class Diagnosis {
     private int leaderless;
     private int moving;
     private int mayFail = Integer.MAX_VALUE;
+    private int zonesMayFail = Integer.MAX_VALUE;
+    private boolean majorityLost;
 
     private Diagnosis(Survey survey) {
         this.survey = survey;
@@ -66,7 +70,7 @@ final class Diagnosis {
         outages.forEach((trouble, groups) -> problems.add(name(groups) + ": " + trouble));
         nodes.forEach(node -> describe(node, problems));
         weaknesses.forEach((trouble, groups) -> problems.add(name(groups) + ": " + trouble));
-        if (!refilling.isEmpty()) {
+        if (!refilling.isEmpty() && !majorityLost) {
             problems.add(
                     nodes(refilling) + " started with an empty disk, which is being filled. This needs no action.");
         }
@@ -84,6 +88,7 @@ final class Diagnosis {
                 leaderless,
                 moving,
                 mayFail,
+                zonesMayFail,
                 layout.safePoint(),
                 leaders.getOrDefault(Groups.ORACLE, 0),
                 leaders.getOrDefault(Groups.CONTROL, 0),
@@ -127,9 +132,10 @@ final class Diagnosis {
                 .filter(id -> !down.contains(id)
                         && (unproven.contains(id) || led.getAilingList().contains(id)))
                 .toList();
-        int sound = (int) voters.stream()
+        List<Integer> soundVoters = voters.stream()
                 .filter(id -> !down.contains(id) && !behind.contains(id) && !hasBadDisk(id))
-                .count();
+                .toList();
+        int sound = soundVoters.size();
         int majority = voters.size() / 2 + 1;
         boolean tooFew =
                 Groups.isBucket(group) && voters.size() < layout.parameters().getReplicas();
@@ -137,6 +143,7 @@ final class Diagnosis {
         underReplicated += sound < voters.size() || tooFew ? 1 : 0;
         moving += placement.getTargetCount() > 0 ? 1 : 0;
         mayFail = Math.min(mayFail, leader == 0 ? 0 : Math.max(0, sound - majority));
+        zonesMayFail = Math.min(zonesMayFail, leader == 0 ? 0 : zonesToSpare(soundVoters, majority));
         if (Groups.isBucket(group)) {
             placement.getReplicasList().forEach(id -> placedBuckets.merge(id, 1, Integer::sum));
         }
@@ -153,6 +160,21 @@ final class Diagnosis {
         } else if (tooFew) {
             note(weaknesses, "too few replicas. Add a node if this lasts.", group);
         }
+    }
+
+    /** How many zones may go, the fullest first, and leave a majority. */
+    private int zonesToSpare(List<Integer> voters, int majority) {
+        Map<String, Integer> byZone = new HashMap<>();
+        voters.forEach(id ->
+                byZone.merge(Objects.requireNonNull(survey.info(id)).getMember().getZone(), 1, Integer::sum));
+        int zones = 0;
+        int left = voters.size();
+        for (int inZone :
+                byZone.values().stream().sorted(Comparator.reverseOrder()).toList()) {
+            left -= inZone;
+            zones += left >= majority ? 1 : 0;
+        }
+        return zones;
     }
 
     private boolean hasFullDisk(int node) {
@@ -189,14 +211,30 @@ final class Diagnosis {
                 && !reported.containsKey(new ReplicaOf(group, node));
     }
 
+    private boolean isEmptied(int group, int node) {
+        NodeInfo.Replica replica = reported.get(new ReplicaOf(group, node));
+        NodeInfo info = survey.info(node);
+        return replica != null ? replica.getEmptied() : info != null && info.getRefilling();
+    }
+
     private String whyNoLeader(int group, List<Integer> voters, List<Integer> down, List<Integer> unproven) {
         int majority = voters.size() / 2 + 1;
         int up = voters.size() - down.size();
+        List<Integer> emptied =
+                voters.stream().filter(id -> isEmptied(group, id)).toList();
+        if (voters.size() - emptied.size() < majority) {
+            majorityLost = true;
+            return "a majority is lost, since " + nodes(emptied) + " came back empty. It waits rather than serve"
+                    + " without commits that only they held. Keep the other disks. If the old disks still exist, put"
+                    + " them back, one node at a time.";
+        }
         if (up < majority) {
             return "unavailable, with a majority of the replicas down. Start " + nodes(down) + ".";
         }
-        List<Integer> blank = voters.stream().filter(id -> isBlank(group, id)).toList();
-        if (up > majority || down.isEmpty() || (blank.isEmpty() && unproven.isEmpty())) {
+        List<Integer> blank = voters.stream()
+                .filter(id -> isBlank(group, id) || emptied.contains(id))
+                .toList();
+        if (up - emptied.size() > majority || down.isEmpty() || (blank.isEmpty() && unproven.isEmpty())) {
             return "electing a leader. If this lasts, check the disks and the network between the nodes.";
         }
         if (!blank.isEmpty()) {

@@ -12,6 +12,7 @@ import java.util.Map;
  * @param leaderless groups that serve nothing just now
  * @param moving groups on their way to other nodes
  * @param mayFail how many more nodes, whichever they are, may fail with every group still serving
+ * @param zonesMayFail the same for whole zones
  * @param oracleLeader a node id, or 0
  * @param controlLeader a node id, or 0
  * @param problems what is wrong and what to do, in plain words
@@ -29,6 +30,7 @@ public record Status(
         int leaderless,
         int moving,
         int mayFail,
+        int zonesMayFail,
         long safePoint,
         int oracleLeader,
         int controlLeader,

@@ -141,6 +141,28 @@ class DiagnosisTest {
     }
 
     @Test
+    void aLostMajorityIsNamedAndNothingIsSaidToNeedNoAction() {
+        nodes.get(3).clearLeads().setRefilling(true);
+        nodes.get(4)
+                .setRefilling(true)
+                .addReplicas(NodeInfo.Replica.newBuilder().setEmptied(true));
+        nodes.get(5).addReplicas(NodeInfo.Replica.getDefaultInstance());
+        assertThat(status().healthy()).isFalse();
+        assertThat(String.join("\n", status().problems()))
+                .contains("bucket 0: a majority is lost", "node 3 and node 4 came back empty")
+                .doesNotContain("node trust", "node remove", "no action");
+    }
+
+    @Test
+    void aZoneMayFailOnlyIfItHoldsNoMajority() {
+        List<String> zones = List.of("a", "b", "a", "b", "c");
+        nodes.forEach((id, info) -> info.getMemberBuilder().setZone(zones.get(id - 1)));
+        assertThat(status().zonesMayFail()).isEqualTo(1);
+        nodes.get(2).getMemberBuilder().setZone("a");
+        assertThat(status()).returns(1, Status::mayFail).returns(0, Status::zonesMayFail);
+    }
+
+    @Test
     void trustIsNotSuggestedWhereItWouldNotHelp() {
         nodes.remove(3);
         nodes.remove(5);

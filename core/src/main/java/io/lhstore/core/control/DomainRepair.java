@@ -28,18 +28,21 @@ final class DomainRepair {
 
     /** To be called when the members change. With too few machines or zones, some replicas must share one. */
     void survey() {
+        int replicas = plan.parameters().getReplicas();
         unavoidableFlaws =
-                Placer.SAME_MACHINE * fewestPairs(Member::getMachine) + Placer.SAME_ZONE * fewestPairs(Member::getZone);
+                Placer.SAME_MACHINE * fewestNeighbours(Member::getMachine).sum()
+                        + fewestNeighbours(Member::getZone)
+                                .map(others -> Placer.zoneFlaws(others, replicas))
+                                .sum();
     }
 
-    private int fewestPairs(Function<Member, String> domain) {
+    /** For each replica, how many of those before it are in its domain when they are spread evenly. */
+    private IntStream fewestNeighbours(Function<Member, String> domain) {
         long domains = ring.hosts().stream()
                 .map(host -> domain.apply(host.member))
                 .distinct()
                 .count();
-        return IntStream.range(0, plan.parameters().getReplicas())
-                .map(replica -> replica / (int) Math.max(1, domains))
-                .sum();
+        return IntStream.range(0, plan.parameters().getReplicas()).map(replica -> replica / (int) Math.max(1, domains));
     }
 
     void order() {

@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** Judges sets of replicas, and finds hosts to complete them. */
 final class Placer {
     // Each kind of flaw outweighs any number of the next.
+    private static final int ZONE_MAJORITY = 1 << 24;
     static final int SAME_MACHINE = 1 << 16;
-    static final int SAME_ZONE = 1 << 8;
+    private static final int SAME_ZONE = 1 << 8;
     private static final int TOO_FAR = 1;
 
     /** An empty bucket still draws requests, so it weighs this much of a full one. */
@@ -53,12 +54,18 @@ final class Placer {
     /** How badly a host goes with the other replicas of a bucket. */
     int flaws(NodeLoad host, List<NodeLoad> others, int reach) {
         int flaws = 0;
+        int inItsZone = 0;
         for (NodeLoad other : others) {
             flaws += host.sharesMachine(other) ? SAME_MACHINE : 0;
-            flaws += host.sharesZone(other) ? SAME_ZONE : 0;
+            inItsZone += host.sharesZone(other) ? 1 : 0;
             flaws += ring.distance(host, other) > reach ? TOO_FAR : 0;
         }
-        return flaws;
+        return flaws + zoneFlaws(inItsZone, plan.parameters().getReplicas());
+    }
+
+    /** Of a replica that has so many others in its zone. */
+    static int zoneFlaws(int others, int replicas) {
+        return others * SAME_ZONE + (others >= replicas / 2 ? ZONE_MAJORITY : 0);
     }
 
     int flaws(List<NodeLoad> hosts, int reach) {

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /** Chooses the hosts of the control group and of the oracle. */
@@ -38,19 +39,39 @@ final class SystemGroups {
         return host.member.getRole() == Member.Role.CONTROL;
     }
 
-    /** Silent nodes count towards the size: a failure never shrinks a group. */
+    /**
+     * Silent nodes count towards the size. Three hosts are chosen over five, and then a storage node over a dedicated
+     * one, where only that keeps a majority out of one zone or machine.
+     */
     static List<NodeLoad> choose(List<NodeLoad> all, List<NodeLoad> fixed, List<NodeLoad> current) {
         List<NodeLoad> candidates =
                 new ArrayList<>(all.stream().filter(SystemGroups::mayHost).toList());
         long dedicated = candidates.stream().filter(SystemGroups::dedicated).count();
         long available = dedicated >= SMALL ? dedicated : candidates.size();
         long size = available >= LARGE ? LARGE : Math.min(SMALL, available);
-        List<NodeLoad> chosen = new ArrayList<>(fixed);
         candidates.removeIf(host -> fixed.contains(host) || !(current.contains(host) || host.welcoming()));
+        return Collections.min(
+                List.of(
+                        pick(size, candidates, fixed, current, true),
+                        pick(Math.min(SMALL, size), candidates, fixed, current, true),
+                        pick(Math.min(SMALL, size), candidates, fixed, current, false)),
+                Comparator.comparing((List<NodeLoad> hosts) -> hasMajorityIn(hosts, NodeLoad::sharesMachine))
+                        .thenComparing(hosts -> hasMajorityIn(hosts, NodeLoad::sharesZone)));
+    }
+
+    private static boolean hasMajorityIn(List<NodeLoad> hosts, BiPredicate<NodeLoad, NodeLoad> oneDomain) {
+        return hosts.stream().anyMatch(host -> 2 * count(hosts, other -> oneDomain.test(host, other)) > hosts.size());
+    }
+
+    private static List<NodeLoad> pick(
+            long size, List<NodeLoad> eligible, List<NodeLoad> fixed, List<NodeLoad> current, boolean dedicatedFirst) {
+        List<NodeLoad> candidates = new ArrayList<>(eligible);
+        List<NodeLoad> chosen = new ArrayList<>(fixed);
         Comparator<NodeLoad> preference = Comparator.comparing((NodeLoad host) -> host.member.getLost())
-                .thenComparing(host -> !dedicated(host))
+                .thenComparing(host -> dedicatedFirst && !dedicated(host))
                 .thenComparingLong(host -> count(chosen, host::sharesMachine))
                 .thenComparingLong(host -> count(chosen, host::sharesZone))
+                .thenComparing(host -> !dedicated(host))
                 .thenComparing(host -> !current.contains(host))
                 .thenComparing(host -> !host.live)
                 .thenComparingInt(host -> current.indexOf(host));

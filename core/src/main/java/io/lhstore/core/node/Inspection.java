@@ -59,6 +59,7 @@ final class Inspection {
                 .setLevel(machine.level())
                 .setLeader(raft.leaderId())
                 .setProven(raft.isProven())
+                .setEmptied(raft.isEmptied())
                 .setTerm(raft.term())
                 .setApplied(raft.applied())
                 .setBytes(replica.bytes())

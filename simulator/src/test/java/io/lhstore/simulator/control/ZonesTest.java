@@ -1,0 +1,82 @@
+package io.lhstore.simulator.control;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Member;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A node is written as its zone's letter and its machine's digit. A capital letter is a dedicated control node. */
+class ZonesTest {
+    private ModelCluster cluster;
+
+    @ParameterizedTest(name = "{1} and then {2}")
+    @CsvSource({
+        "3, a1 b1 c1, a2 a3, 3",
+        "3, a1 a2 a3 b1 c1, '', 3",
+        "3, a1 a2 a3 a4 a5, b1 c1, 3",
+        "3, a1 a2 a3 b1 c1, b2, 5",
+        "3, a1 b1 c1, A2 A3, 3",
+        "3, a1 b1 c1, A2 A3 A4, 3",
+        "3, a1 b1 c1, A2 A3 B2 B3 C2, 5",
+        "5, a1 a2 a3 b1 c1, b1, 3"
+    })
+    void noZoneHoldsAMajorityOfAnyGroup(int replicas, String first, String added, int oracleVoters) {
+        start(replicas, first);
+        members(added, cluster.nodes.size()).forEach(cluster::add);
+        assertSpread();
+        assertThat(cluster.layout.replicas(Groups.ORACLE)).hasSize(oracleVoters);
+    }
+
+    @Test
+    void aLostNodeIsNotReplacedByAThirdInOneZone() {
+        start(3, "a1 a2 a3 b1 b2 c1");
+        cluster.setAlive(5, false);
+        cluster.run(60_000);
+        assertSpread();
+
+        cluster.setAlive(5, true);
+        assertSpread();
+        assertThat(cluster.layout.replicas(Groups.ORACLE)).hasSize(5);
+    }
+
+    private void start(int replicas, String nodes) {
+        AdminRequest.Init.Builder init = ModelCluster.init(members(nodes, 0), 16, 1 << 20, 0).toBuilder();
+        init.getParametersBuilder().setReplicas(replicas);
+        cluster = new ModelCluster(init.build(), Settings.DEFAULTS, 1);
+        cluster.settle(900_000);
+    }
+
+    private static List<Member> members(String nodes, int before) {
+        List<Member> members = new ArrayList<>();
+        for (int at = 0; at < nodes.length(); at += 3) {
+            String zone = Character.toString(Character.toLowerCase(nodes.charAt(at)));
+            members.add(ModelCluster.member(before + members.size() + 1, 1, 1).toBuilder()
+                    .setZone(zone)
+                    .setMachine(zone + nodes.charAt(at + 1))
+                    .setRole(Character.isUpperCase(nodes.charAt(at)) ? Member.Role.CONTROL : Member.Role.ANY)
+                    .build());
+        }
+        return members;
+    }
+
+    private void assertSpread() {
+        assertThat(cluster.settle(900_000)).isNotNegative();
+        for (int group = Groups.ORACLE; group < cluster.layout.buckets(); group++) {
+            List<Integer> voters = cluster.file.group(group).voters;
+            assertThat(voters.stream()
+                            .collect(groupingBy(id -> cluster.layout.member(id).getZone(), counting()))
+                            .values())
+                    .as("%s on %s", Groups.name(group), voters)
+                    .allMatch(inOneZone -> 2 * inOneZone < voters.size());
+        }
+    }
+}
