@@ -54,7 +54,7 @@ final class Database {
     private boolean closed;
 
     Database(Path folder, long memoryBytes, Disk disk, boolean create) throws IOException {
-        NativeLibrary.load();
+        NativeLibrary.load(folder.resolveSibling("unpacked"));
         this.folder = folder;
         this.disk = disk;
         if (!create && !Disk.exists(folder.resolve("CURRENT"))) {
@@ -146,8 +146,13 @@ final class Database {
 
     void flush() throws RocksDBException {
         // Without the permission to stall, a flush waits for as long as compactions are behind.
-        try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
-            whenThereIsRoom(() -> rocks.flush(options, List.of(versions, notes, state)));
+        try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true);
+                WriteBatch nothing = new WriteBatch()) {
+            whenThereIsRoom(() -> {
+                // RocksDB recovers only while no flush is queued. A write is refused until then, and queues none.
+                rocks.write(unlogged, nothing);
+                rocks.flush(options, List.of(versions, notes, state));
+            });
         }
     }
 

@@ -1,5 +1,6 @@
 package io.lhstore.storage;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -32,6 +33,7 @@ class Disk {
     private final Path folder;
     private final FileStore store;
     private volatile boolean closing;
+    private volatile long fullUntilNanos = System.nanoTime();
 
     Disk(Path folder) throws IOException {
         this.folder = folder;
@@ -90,12 +92,21 @@ class Disk {
         if (closing) {
             throw new IOException("The disk of " + folder + " is full");
         }
+        if (!isFull()) {
+            LOG.warn("the disk of {} is full: writes wait until there is room", folder);
+        }
+        fullUntilNanos = System.nanoTime() + MILLISECONDS.toNanos(5 * SPACE_POLL_MILLIS);
         try {
             Thread.sleep(SPACE_POLL_MILLIS);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("The disk of " + folder + " is full");
         }
+    }
+
+    /** Whether a writer is waiting for room, or was a moment ago. */
+    boolean isFull() {
+        return fullUntilNanos - System.nanoTime() > 0;
     }
 
     void stopWaiting() {

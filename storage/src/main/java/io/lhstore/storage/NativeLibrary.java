@@ -24,27 +24,48 @@ import org.rocksdb.RocksDBException;
 final class NativeLibrary {
     private static final long UNPACKED_BYTES = 21 << 20;
 
+    /** RocksDB's own name for it. */
+    private static final String FOLDER_VARIABLE = "ROCKSDB_SHAREDLIB_DIR";
+
     private static boolean loaded;
 
     private NativeLibrary() {}
 
-    /** RocksDB's own way unpacks 17 MB into a temporary file, which every kill of the process would leave behind. */
-    static synchronized void load() throws IOException {
-        if (!loaded) {
-            Path unpacked = Files.createTempDirectory("lhstore-rocksdb");
-            try {
-                NativeLibraryLoader.getInstance().loadLibrary(unpacked.toString());
-                RocksDB.loadLibrary();
-            } finally {
-                Disk.deleteTree(unpacked);
-            }
-            loaded = true;
+    /** Where the temporary folder may hold no programs, as on a {@code noexec} mount, the spare one serves. */
+    static synchronized void load(Path spareFolder) throws IOException {
+        if (loaded) {
+            return;
         }
+        try {
+            loadFrom(Files.createTempDirectory(temporaryFolder(), "lhstore-rocksdb"));
+        } catch (UnsatisfiedLinkError inTemporary) {
+            try {
+                loadFrom(Files.createDirectories(spareFolder));
+            } catch (UnsatisfiedLinkError e) {
+                throw new IOException("Cannot load RocksDB's library (" + inTemporary.getMessage() + "). Set "
+                        + FOLDER_VARIABLE + " to a folder that is not mounted noexec.", e);
+            }
+        }
+        RocksDB.loadLibrary();
+        loaded = true;
+    }
+
+    /** RocksDB's own way unpacks 17 MB into a temporary file, which every kill of the process would leave behind. */
+    private static void loadFrom(Path unpacked) throws IOException {
+        try {
+            NativeLibraryLoader.getInstance().loadLibrary(unpacked.toAbsolutePath().toString());
+        } finally {
+            Disk.deleteTree(unpacked);
+        }
+    }
+
+    private static Path temporaryFolder() {
+        return Path.of(System.getenv().getOrDefault(FOLDER_VARIABLE, System.getProperty("java.io.tmpdir")));
     }
 
     /** How much more room the temporary folder needs for {@link #load}. It is often on the data's disk. */
     static synchronized long bytesLacking() throws IOException {
-        long free = Files.getFileStore(Path.of(System.getProperty("java.io.tmpdir")))
+        long free = Files.getFileStore(temporaryFolder())
                 .getUsableSpace();
         return loaded ? 0 : Math.max(0, UNPACKED_BYTES - free);
     }

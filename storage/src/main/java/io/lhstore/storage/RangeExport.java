@@ -1,5 +1,8 @@
 package io.lhstore.storage;
 
+import java.util.Objects;
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.RollbackMarker;
@@ -21,6 +24,7 @@ import org.rocksdb.Snapshot;
 /** A range at a RocksDB snapshot: key by key, each key's versions oldest first, and then the markers. */
 final class RangeExport implements Rows.Export {
     private static final int CHANGE_OVERHEAD_BYTES = 16;
+    private static final int WINDOW_VERSIONS = 1024;
 
     private final Database database;
     private final History history;
@@ -107,8 +111,13 @@ final class RangeExport implements Rows.Export {
         private final RocksIterator keys;
         private final RocksIterator notes;
 
-        /** What is left of one key's versions, oldest first. Large values are not loaded yet. */
-        private final Deque<Stored> versions = new ArrayDeque<>();
+        private ByteString key = ByteString.EMPTY;
+
+        /** The key's next versions, oldest first. Large values are not loaded yet. */
+        private final Deque<Stored> window = new ArrayDeque<>();
+
+        /** RocksDB finds versions only from newer to older. These are the last stamps of the key's other windows. */
+        private final LongArrayList laterWindows = new LongArrayList();
 
         Cursor(Snapshot snapshot) {
             this.snapshot = snapshot;
@@ -121,27 +130,39 @@ final class RangeExport implements Rows.Export {
 
         @Nullable
         Version nextVersion() throws RocksDBException {
-            if (versions.isEmpty()) {
-                if (!Database.hasEntry(keys)) {
+            if (window.isEmpty()) {
+                if (!laterWindows.isEmpty()) {
+                    walkBackFrom(Objects.requireNonNull(history.at(key, laterWindows.popLong(), snapshot)), false);
+                } else if (Database.hasEntry(keys)) {
+                    key = UnsafeByteOperations.unsafeWrap(keys.key());
+                    walkBackFrom(new Stored(key, keys.value()), true);
+                    keys.next();
+                } else {
                     return null;
                 }
-                findVersions(new Stored(UnsafeByteOperations.unsafeWrap(keys.key()), keys.value()));
-                keys.next();
             }
-            Version version = versions.removeFirst().load(values);
+            Version version = window.removeFirst().load(values);
             if (version == null) {
                 throw History.lostValue();
             }
             return version;
         }
 
-        private void findVersions(Stored newest) throws RocksDBException {
+        /** Fills the window. On the way to the oldest version, it keeps of each full window only where it began. */
+        private void walkBackFrom(Stored newest, boolean toOldest) throws RocksDBException {
             for (Stored version = newest; version != null; ) {
                 // A version whose value was moved is there twice, and the later copy counts.
-                if (versions.isEmpty() || versions.getFirst().commit() != version.commit()) {
-                    versions.addFirst(version);
+                if (window.isEmpty() || window.getFirst().commit() != version.commit()) {
+                    if (window.size() == WINDOW_VERSIONS) {
+                        if (!toOldest) {
+                            return;
+                        }
+                        laterWindows.push(window.getLast().stamp());
+                        window.clear();
+                    }
+                    window.addFirst(version);
                 }
-                version = version.commit() < safePoint ? null : history.at(newest.key, version.stamp() - 1, snapshot);
+                version = version.commit() < safePoint ? null : history.at(key, version.stamp() - 1, snapshot);
             }
         }
 

@@ -1,5 +1,6 @@
 package io.lhstore.storage;
 
+import java.time.Duration;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.core.io.DamagedException;
@@ -26,6 +27,9 @@ final class RocksRows implements Rows, AutoCloseable {
     private static final String INDEX = "rows";
     private static final String VALUES = "values";
 
+    private static final Duration LONGEST_DRAIN = Duration.ofSeconds(60);
+
+    private final Disk disk;
     private final Database database;
     private final SizeSample sample;
     private final ValueLog values;
@@ -44,6 +48,7 @@ final class RocksRows implements Rows, AutoCloseable {
     private long safePoint;
 
     private RocksRows(Database database, Path folder, Disk disk) throws RocksDBException {
+        this.disk = disk;
         this.database = database;
         Clears clears = new Clears(State.CLEARS.read(database));
         sample = new SizeSample(State.SAMPLE.read(database));
@@ -184,8 +189,17 @@ final class RocksRows implements Rows, AutoCloseable {
         return sample.sizes(ranges);
     }
 
+    @Override
+    public @Nullable String holdup() {
+        if (disk.isFull()) {
+            return "the disk is full";
+        }
+        return staging.drainAge().compareTo(LONGEST_DRAIN) > 0 ? "RocksDB has taken no write for a minute" : null;
+    }
+
     Map<String, Long> metrics() {
         Map<String, Long> metrics = database.call(database::metrics);
+        metrics.put("rows_stuck", holdup() == null ? 0L : 1L);
         metrics.put("rows_live_bytes", sample.total());
         metrics.put("rows_write_stall_millis_total", staging.stallNanos() / 1_000_000);
         metrics.put("rows_value_file_bytes", values.bytes());

@@ -1,5 +1,6 @@
 package io.lhstore.storage;
 
+import java.time.Duration;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Encoding;
 import io.lhstore.protocol.Keys;
@@ -44,6 +45,8 @@ final class Staging implements AutoCloseable {
     private Stage other;
     private boolean otherIsDraining;
     private final AtomicLong drains = new AtomicLong();
+
+    private volatile long drainBeganNanos;
 
     /** Once a drain has failed, this stays failed. */
     private volatile CompletableFuture<?> lastDrain = CompletableFuture.completedFuture(true);
@@ -97,6 +100,7 @@ final class Staging implements AutoCloseable {
             other = full;
             otherIsDraining = true;
         });
+        drainBeganNanos = System.nanoTime();
         lastDrain = CompletableFuture.runAsync(
                 () -> {
                     drain(full, clears, state);
@@ -125,6 +129,11 @@ final class Staging implements AutoCloseable {
     /** Rises once RocksDB shows a stage's records, and before {@link #find} stops doing so. */
     long drains() {
         return drains.get();
+    }
+
+    /** For how long the drain in progress has run, or zero. */
+    Duration drainAge() {
+        return lastDrain.isDone() ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - drainBeganNanos);
     }
 
     long stallNanos() {

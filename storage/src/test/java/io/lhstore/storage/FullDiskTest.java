@@ -126,8 +126,11 @@ class FullDiskTest {
         open.rows().write(0, List.of(row(1, 10, 200)));
         CompletableFuture<?> flush = blocked(open.rows()::flush);
         Thread.sleep(17_000);
+        assertThat(open.rows().holdup()).isEqualTo("the disk is full");
         Files.delete(filler);
         flush.get(30, SECONDS);
+        Thread.sleep(1100);
+        assertThat(open.rows().holdup()).isNull();
     }
 
     @ParameterizedTest

@@ -96,4 +96,9 @@ public interface Rows {
 
     /** Estimates the bytes of keys and values in each range, counting newest versions only. Called every second. */
     long[] sizes(List<Range> ranges);
+
+    /** Why writes are not reaching the disk, or null while they are. It never waits, so the node's thread may ask. */
+    default @Nullable String holdup() {
+        return null;
+    }
 }
