@@ -63,7 +63,7 @@
                     <argument>-classpath</argument>
                     <classpath/>
                     <argument>com.code_intelligence.jazzer.Jazzer</argument>
-                    <argument>--target_class=io.lhstore.storage.LogFuzzTest</argument>
+                    <argument>--target_class=io.lhstore.storage.log.LogFuzzTest</argument>
                     <argument>--instrumentation_includes=io.lhstore.**</argument>
                     <argument>-max_total_time=${fuzz.seconds}</argument>
                   </arguments>

@@ -3,8 +3,8 @@ package io.lhstore.server;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import io.lhstore.storage.Libc;
-import io.lhstore.storage.Urgency;
+import io.lhstore.storage.os.Libc;
+import io.lhstore.storage.os.ThreadPriority;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.invoke.MethodHandle;
 import java.lang.management.ManagementFactory;
@@ -37,7 +37,7 @@ final class HeapPages {
     /** In the background, and not before an eighth of the heap is in use, so that a short trial stays small. */
     static void touchOnceInUse() {
         Runtime runtime = Runtime.getRuntime();
-        Urgency.BACKGROUND
+        ThreadPriority.BACKGROUND
                 .threads("heap-pages")
                 .newThread(() -> {
                     while (runtime.totalMemory() - runtime.freeMemory() < runtime.maxMemory() / 8) {

@@ -3,6 +3,8 @@ package io.lhstore.storage;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.lhstore.storage.os.Disk;
+import io.lhstore.storage.rocks.NativeLibrary;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

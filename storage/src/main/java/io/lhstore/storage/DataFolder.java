@@ -7,6 +7,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Log;
 import io.lhstore.core.io.Rows;
+import io.lhstore.storage.log.SegmentedLog;
+import io.lhstore.storage.os.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;

@@ -1,6 +1,5 @@
 package io.lhstore.storage;
 
-import java.time.Duration;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.core.io.DamagedException;
@@ -8,10 +7,29 @@ import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
 import io.lhstore.protocol.Range;
+import io.lhstore.storage.gc.Collector;
+import io.lhstore.storage.gc.Compactor;
+import io.lhstore.storage.gc.ValueCleaner;
+import io.lhstore.storage.memory.KeyFilter;
+import io.lhstore.storage.memory.NewestCache;
+import io.lhstore.storage.memory.SizeSample;
+import io.lhstore.storage.os.Disk;
+import io.lhstore.storage.record.Stored;
+import io.lhstore.storage.rocks.Database;
+import io.lhstore.storage.rocks.NativeLibrary;
+import io.lhstore.storage.rocks.State;
+import io.lhstore.storage.rows.Clears;
+import io.lhstore.storage.rows.RangeExport;
+import io.lhstore.storage.rows.RowWriter;
+import io.lhstore.storage.rows.Scans;
+import io.lhstore.storage.rows.Staging;
+import io.lhstore.storage.rows.VersionReader;
+import io.lhstore.storage.values.ValueLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /**
- * The rows. A write goes to a {@link Stage} in memory and from there into RocksDB, with any large value in the
+ * The rows. A write goes to a {@code Stage} in memory and from there into RocksDB, with any large value in the
  * {@link ValueLog}. RocksDB's own log is off, and its column families are flushed together.
  */
 final class RocksRows implements Rows, AutoCloseable {
@@ -36,7 +54,7 @@ final class RocksRows implements Rows, AutoCloseable {
     private final Staging staging;
     private final NewestCache cache;
     private final KeyFilter filter;
-    private final History history;
+    private final VersionReader reader;
     private final RowWriter writer;
     private final Scans scans;
     private final Collector collector;
@@ -61,11 +79,11 @@ final class RocksRows implements Rows, AutoCloseable {
         staging = new Staging(database, values);
         cache = new NewestCache(database.tuning.newestCacheBytes);
         filter = new KeyFilter(database);
-        history = new History(database, staging, clears, values, cache, filter);
-        writer = new RowWriter(database, staging, values, history, clears, sample);
-        scans = new Scans(database, staging, clears, history, writer);
-        collector = new Collector(database, writer, history);
-        cleaner = new ValueCleaner(database, values, history, writer, sample, disk);
+        reader = new VersionReader(database, staging, clears, values, cache, filter);
+        writer = new RowWriter(database, staging, values, reader, clears, sample);
+        scans = new Scans(database, staging, clears, reader, writer);
+        collector = new Collector(database, writer, reader);
+        cleaner = new ValueCleaner(database, values, reader, writer, sample, disk);
         compactor = new Compactor(database, writer, sample);
     }
 
@@ -112,13 +130,13 @@ final class RocksRows implements Rows, AutoCloseable {
 
     @Override
     public @Nullable Version read(ByteString key, long before) {
-        return database.call(() -> Optional.ofNullable(history.read(history.newest(key), before)))
+        return database.call(() -> Optional.ofNullable(reader.read(reader.newest(key), before)))
                 .orElse(null);
     }
 
     @Override
     public @Nullable Answer readAtOnce(ByteString key, long before) {
-        return database.call(() -> Optional.ofNullable(history.readAtOnce(key, before)))
+        return database.call(() -> Optional.ofNullable(reader.readAtOnce(key, before)))
                 .orElse(null);
     }
 
@@ -126,19 +144,19 @@ final class RocksRows implements Rows, AutoCloseable {
     public long outcome(ByteString key, long start) {
         return database.call(() -> {
             // No other version of a key commits between a version's start and its commit.
-            Stored next = history.around(history.newest(key), start + 1).after();
+            Stored next = reader.around(reader.newest(key), start + 1).after();
             if (next != null && next.start() == start) {
                 return next.commit();
             }
-            return history.hasMarker(key, start) ? ROLLED_BACK : NO_OUTCOME;
+            return reader.hasMarker(key, start) ? ROLLED_BACK : NO_OUTCOME;
         });
     }
 
     @Override
     public boolean conflicts(ByteString key, long start) {
         return database.call(() -> {
-            Stored newest = history.newest(key);
-            return (newest != null && newest.commit() > start) || history.hasMarker(key, start);
+            Stored newest = reader.newest(key);
+            return (newest != null && newest.commit() > start) || reader.hasMarker(key, start);
         });
     }
 
@@ -152,7 +170,7 @@ final class RocksRows implements Rows, AutoCloseable {
         return database.call(() -> {
             synchronized (exports) {
                 RangeExport export =
-                        new RangeExport(database, history, values, range, writer.pin(), safePoint, exports::remove);
+                        new RangeExport(database, reader, values, range, writer.pin(), safePoint, exports::remove);
                 exports.add(export);
                 return export;
             }
@@ -173,7 +191,7 @@ final class RocksRows implements Rows, AutoCloseable {
                 }
             }
             floor = collector.raiseFloor(floor);
-            history.observeLargeBytes(sample.largeBytesAtMost());
+            reader.observeLargeBytes(sample.largeBytesAtMost());
             cleaner.clean(floor);
             compactor.consider(floor);
             collector.sweepNotes(safePoint);
@@ -215,7 +233,7 @@ final class RocksRows implements Rows, AutoCloseable {
             compactor.close();
             staging.close();
             exports.forEach(RangeExport::release);
-            history.close();
+            reader.close();
             cache.close();
             values.close();
         });

@@ -13,6 +13,7 @@ import io.lhstore.core.io.Encoding;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.SaveCheckpoint;
 import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.storage.os.Disk;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

@@ -17,6 +17,7 @@ import io.lhstore.core.io.RowsContract;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Range;
+import io.lhstore.storage.record.Stored;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -11,6 +11,7 @@ import io.lhstore.core.io.Rows;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Timestamps;
+import io.lhstore.storage.os.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -15,6 +15,7 @@ import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.storage.record.Stored;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -5,8 +5,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 
 /** A data folder that a test opens again and again. */
-final class TestFolder implements AutoCloseable {
-    static final long MEMORY_BYTES = DataFolder.MIN_MEMORY_BYTES;
+public final class TestFolder implements AutoCloseable {
+    public static final long MEMORY_BYTES = DataFolder.MIN_MEMORY_BYTES;
 
     private DataFolder open;
 

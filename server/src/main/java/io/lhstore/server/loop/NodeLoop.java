@@ -1,6 +1,6 @@
 package io.lhstore.server.loop;
 
-import io.lhstore.storage.Urgency;
+import io.lhstore.storage.os.ThreadPriority;
 import io.lhstore.transport.Transport;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -26,7 +26,10 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
     private long busySince;
 
     public NodeLoop() {
-        super(null, Urgency.LOOP.threads(new DefaultThreadFactory("lhstore-loop", true)), Transport.ioHandlers());
+        super(
+                null,
+                ThreadPriority.LOOP.threads(new DefaultThreadFactory("lhstore-loop", true)),
+                Transport.ioHandlers());
     }
 
     /** From this loop's thread: what ends each turn that did something, and who is told how long the turn took. */

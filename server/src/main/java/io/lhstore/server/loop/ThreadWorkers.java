@@ -2,7 +2,7 @@ package io.lhstore.server.loop;
 
 import com.sun.management.ThreadMXBean;
 import io.lhstore.core.io.Workers;
-import io.lhstore.storage.Urgency;
+import io.lhstore.storage.os.ThreadPriority;
 import java.lang.management.ManagementFactory;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -36,13 +36,13 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
                 case READ -> readers;
                 case BULK -> Math.max(3, readers / 2);
             };
-            Urgency urgency = switch (lane) {
-                case LOG -> Urgency.LOG;
-                case WRITE, READ -> Urgency.ORDINARY;
-                case BULK -> Urgency.BACKGROUND;
+            ThreadPriority priority = switch (lane) {
+                case LOG -> ThreadPriority.LOG;
+                case WRITE, READ -> ThreadPriority.ORDINARY;
+                case BULK -> ThreadPriority.BACKGROUND;
             };
             String name = "lhstore-" + lane.name().toLowerCase(Locale.ROOT);
-            pools.put(lane, Executors.newFixedThreadPool(threads, urgency.threads(name)));
+            pools.put(lane, Executors.newFixedThreadPool(threads, priority.threads(name)));
         }
     }
 

@@ -1,0 +1,51 @@
+package io.lhstore.storage.log;
+
+import io.lhstore.protocol.wire.LogBatch;
+import io.lhstore.storage.os.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the frames of one segment file, trusting none of its bytes. */
+final class SegmentReader implements AutoCloseable {
+    private final FileChannel channel;
+    private final long salt;
+
+    SegmentReader(Path file, long salt) throws IOException {
+        this.channel = FileChannel.open(file);
+        this.salt = salt;
+    }
+
+    @Nullable
+    LogFrame frameAt(long offset) throws IOException {
+        return LogFrame.parse(read(offset, LogFrame.HEADER_BYTES), salt);
+    }
+
+    @Nullable
+    LogBatch batchAt(long offset, LogFrame frame) throws IOException {
+        return frame.decode(read(offset + LogFrame.HEADER_BYTES, frame.length()));
+    }
+
+    /** The highest sequence in any intact header from this offset on, or 0. */
+    long highestSequenceFrom(long offset) throws IOException {
+        long highest = 0;
+        for (long at = offset, size = channel.size(); at < size; ) {
+            LogFrame frame = frameAt(at);
+            highest = Math.max(highest, frame == null ? 0 : frame.sequence());
+            at += LogFrame.BLOCK;
+        }
+        return highest;
+    }
+
+    /** Shorter than asked at the end of the file. */
+    private ByteBuffer read(long offset, int length) throws IOException {
+        return Disk.read(channel, offset, ByteBuffer.allocate(Math.clamp(channel.size() - offset, 0, length)));
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+}

@@ -1,0 +1,299 @@
+package io.lhstore.storage.log;
+
+import io.lhstore.core.io.DamagedException;
+import io.lhstore.core.io.Log;
+import io.lhstore.protocol.wire.LogBatch;
+import io.lhstore.storage.os.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log, in segment files that are written over again once they are dropped, so that a sync has no metadata to
+ * write. A file's name means nothing: its first frame says where it belongs.
+ */
+public final class SegmentedLog implements Log, AutoCloseable {
+    private static final String SUFFIX = ".segment";
+    private static final long MIN_SEGMENT_BYTES = 1 << 20;
+    private static final long MAX_SEGMENT_BYTES = 64 << 20;
+
+    /** A file grows by this many zeros more than it needs, so that the next small appends do not change its size. */
+    private static final int GROWTH_BYTES = 128 << 10;
+
+    private static final int MAX_KEPT_BUFFER_BYTES = 16 << 20;
+
+    private static final class Segment {
+        final Path file;
+        long size;
+
+        /** The sequence of its first frame, or 0. */
+        long first;
+
+        Segment(Path file, long size) {
+            this.file = file;
+            this.size = size;
+        }
+    }
+
+    private final Path folder;
+    private final long salt;
+    private final Disk disk;
+    private final LongAdder bytesWritten = new LongAdder();
+
+    /** Oldest first. The last is being written, and is never dropped: it shows where the log ends. */
+    private final Deque<Segment> live = new ArrayDeque<>();
+
+    private final Deque<Segment> spare = new ArrayDeque<>();
+    private MemorySegment buffer = Arena.ofAuto().allocate(2 * GROWTH_BYTES, LogFrame.BLOCK);
+    private @Nullable FileChannel tail;
+    private long offset;
+    private long last;
+    private long nextName;
+
+    /** Why appends are refused, or null. */
+    private @Nullable String refusal = "has not been replayed";
+
+    public SegmentedLog(Path folder, long salt, Disk disk) {
+        this.folder = folder;
+        this.salt = salt;
+        this.disk = disk;
+    }
+
+    @Override
+    public synchronized void replay(long sequence, Consumer<LogBatch> reader) {
+        try {
+            List<Segment> written = findSegments();
+            // Segments that end at or before the sequence may have been partly written over.
+            while (written.size() > 1 && written.get(1).first <= sequence) {
+                spare.add(written.removeFirst());
+            }
+            if (!written.isEmpty() && written.getFirst().first <= sequence + 1) {
+                last = written.getFirst().first - 1;
+            }
+            for (Segment segment : written) {
+                replaySegment(segment, sequence, reader);
+            }
+            checkNothingFollows();
+            if (last < sequence) {
+                throw damaged("ends at batch " + last + ", but the rows need batch " + sequence);
+            }
+            if (!live.isEmpty()) {
+                tail = disk.openForBlocks(live.getLast().file);
+            }
+            refusal = null;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns the segments that start with a frame, in order. The others are spare. */
+    private List<Segment> findSegments() throws IOException {
+        Disk.sync(folder);
+        List<Segment> written = new ArrayList<>();
+        for (Path file : Disk.list(folder)) {
+            if (file.toString().endsWith(SUFFIX)) {
+                Segment segment = new Segment(file, Files.size(file));
+                try (SegmentReader in = new SegmentReader(file, salt)) {
+                    LogFrame frame = in.frameAt(0);
+                    // A torn first frame claims no place, or it would compete with the one that replaces it.
+                    segment.first = frame == null || in.batchAt(0, frame) == null ? 0 : frame.sequence();
+                }
+                (segment.first == 0 ? spare : written).add(segment);
+            }
+        }
+        written.sort(Comparator.comparingLong(segment -> segment.first));
+        return written;
+    }
+
+    private void replaySegment(Segment segment, long after, Consumer<LogBatch> reader) throws IOException {
+        if (segment.first != last + 1) {
+            throw damaged("has lost batch " + (Math.max(last, after) + 1));
+        }
+        // The last process may have died between a write and its sync.
+        Disk.sync(segment.file);
+        live.add(segment);
+        offset = 0;
+        try (SegmentReader in = new SegmentReader(segment.file, salt)) {
+            while (true) {
+                LogFrame frame = in.frameAt(offset);
+                LogBatch batch = frame == null || frame.sequence() != last + 1 ? null : in.batchAt(offset, frame);
+                if (frame == null || batch == null) {
+                    return;
+                }
+                offset += LogFrame.span(frame.length());
+                if (++last > after) {
+                    reader.accept(batch);
+                }
+            }
+        }
+    }
+
+    /** A batch is written only once the one before it is durable, so only the very last can be torn. */
+    private void checkNothingFollows() throws IOException {
+        for (Segment segment : spare) {
+            if (segment.first == 0) {
+                checkNothingFollows(segment, 0);
+            }
+        }
+        if (!live.isEmpty()) {
+            checkNothingFollows(live.getLast(), offset);
+        }
+    }
+
+    private void checkNothingFollows(Segment segment, long from) throws IOException {
+        try (SegmentReader in = new SegmentReader(segment.file, salt)) {
+            if (in.highestSequenceFrom(from) > last + 1) {
+                throw damaged("cannot read batch " + (last + 1) + ", which is not its last");
+            }
+        }
+    }
+
+    @Override
+    public synchronized void append(LogBatch batch) {
+        checkUsable();
+        if (batch.getSequence() != last + 1) {
+            throw new IllegalArgumentException("Batch " + batch.getSequence() + " does not follow " + last);
+        }
+        // After a failed sync the kernel may report success for data that it has dropped.
+        refusal = "failed earlier";
+        try {
+            int span = LogFrame.span(batch.getSerializedSize());
+            int room = span + GROWTH_BYTES;
+            if (room > MAX_KEPT_BUFFER_BYTES) {
+                try (Arena arena = Arena.ofConfined()) {
+                    append(batch, span, arena.allocate(room, LogFrame.BLOCK));
+                }
+            } else {
+                if (room > buffer.byteSize()) {
+                    buffer = Arena.ofAuto().allocate(Integer.highestOneBit(room - 1) * 2L, LogFrame.BLOCK);
+                }
+                append(batch, span, buffer);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot write the log in " + folder + ": " + e.getMessage(), e);
+        }
+        refusal = null;
+    }
+
+    private void append(LogBatch batch, int span, MemorySegment memory) throws IOException {
+        LogFrame.encode(batch, salt, memory.asByteBuffer());
+        int used = LogFrame.HEADER_BYTES + batch.getSerializedSize();
+        disk.syncData(disk.whenThereIsRoom(span, () -> write(memory, used, span)));
+        // Not part of the write, which is tried again after an error.
+        if (offset == 0) {
+            disk.syncNames(folder);
+        }
+        offset += span;
+        last++;
+    }
+
+    private FileChannel write(MemorySegment memory, int used, int span) throws IOException {
+        FileChannel channel = tail == null || isFull(live.getLast(), span) ? startSegment() : tail;
+        Segment segment = live.getLast();
+        int length = offset + span > segment.size && span < GROWTH_BYTES ? span + GROWTH_BYTES : span;
+        memory.asSlice(used, length - used).fill((byte) 0);
+        Disk.write(channel, offset, memory.asByteBuffer().limit(length));
+        segment.size = Math.max(segment.size, offset + length);
+        bytesWritten.add(length);
+        return channel;
+    }
+
+    /** Segments grow with the log, so that a quiet node stays small and a busy one has few files. */
+    private boolean isFull(Segment segment, int span) {
+        return offset > 0
+                && offset + span > segment.size
+                && offset >= Math.clamp(bytesOf(live) / 4, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
+    }
+
+    private FileChannel startSegment() throws IOException {
+        closeTail();
+        while (spare.isEmpty()) {
+            Path file = folder.resolve(nextName++ + SUFFIX);
+            if (!Files.exists(file)) {
+                Files.createFile(file);
+                spare.add(new Segment(file, 0));
+            }
+        }
+        FileChannel channel = disk.openForBlocks(spare.getFirst().file);
+        live.add(spare.removeFirst());
+        live.getLast().first = last + 1;
+        offset = 0;
+        tail = channel;
+        return channel;
+    }
+
+    @Override
+    public synchronized void dropThrough(long sequence) {
+        checkUsable();
+        long needed = bytesOf(live);
+        // The segment that holds the sequence itself stays, as proof that the log reaches it.
+        while (live.size() > 1) {
+            Segment oldest = live.removeFirst();
+            if (live.getFirst().first > sequence) {
+                live.addFirst(oldest);
+                break;
+            }
+            spare.add(oldest);
+        }
+        try {
+            // As many spares stay as the log needed since it was last cut.
+            while (bytesOf(live) < needed && bytesOf(spare) > needed) {
+                Files.delete(spare.removeFirst().file);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public long freeBytes() {
+        return disk.freeBytes();
+    }
+
+    public long bytesWritten() {
+        return bytesWritten.sum();
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        refusal = "is closed";
+        closeTail();
+    }
+
+    private void closeTail() throws IOException {
+        if (tail != null) {
+            tail.close();
+            tail = null;
+        }
+    }
+
+    private void checkUsable() {
+        if (refusal != null) {
+            throw new IllegalStateException("The log in " + folder + " " + refusal);
+        }
+    }
+
+    private DamagedException damaged(String problem) {
+        return new DamagedException("The log in " + folder + " " + problem, null);
+    }
+
+    private static long bytesOf(Deque<Segment> segments) {
+        long bytes = 0;
+        for (Segment segment : segments) {
+            bytes += segment.size;
+        }
+        return bytes;
+    }
+}

@@ -1,0 +1,86 @@
+package io.lhstore.storage.memory;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.lhstore.protocol.Range;
+import io.lhstore.storage.record.FlatKey;
+import io.lhstore.storage.rocks.Database;
+import io.lhstore.storage.rocks.View;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+
+/**
+ * One Bloom filter over all keys, which answers for an absent key in one step, where RocksDB asks a filter for each of
+ * its sorted runs. It is not stored: after a start it excludes nothing until the stored keys have been gone through.
+ */
+public final class KeyFilter {
+    private static final int KEYS_PER_CALL = 100_000;
+
+    /** With more keys than this, the filter would exclude too few to be worth building. */
+    private static final int KEYS_PER_WORD = 24;
+
+    private final Database database;
+    private final AtomicLongArray words;
+    private volatile boolean complete;
+
+    /** Where the building goes on, or null if it does not. */
+    private byte @Nullable [] cursor;
+
+    public KeyFilter(Database database) throws RocksDBException {
+        this.database = database;
+        words = new AtomicLongArray((int) (database.tuning.keyFilterBytes / Long.BYTES));
+        if (database.estimateKeys() < (long) KEYS_PER_WORD * words.length()) {
+            cursor = new byte[0];
+        }
+        // A young node is not asked to collect for a while, and has few keys.
+        buildSome();
+    }
+
+    /** Returns whether the key was excluded until now. */
+    public boolean add(FlatKey key) {
+        if (hasBits(key)) {
+            return false;
+        }
+        words.accumulateAndGet(wordOf(key), bitsOf(key), (word, bits) -> word | bits);
+        return complete;
+    }
+
+    public boolean excludes(FlatKey key) {
+        return complete && !hasBits(key);
+    }
+
+    /** Brings the key's word into the processor's cache. The result means nothing. */
+    public long touch(FlatKey key) {
+        return words.getPlain(wordOf(key));
+    }
+
+    public void buildSome() throws RocksDBException {
+        if (cursor == null) {
+            return;
+        }
+        try (View view = View.until(Database.after(Range.ALL.last()), null);
+                RocksIterator keys = database.rocks.newIterator(view.options.setFillCache(false))) {
+            keys.seek(cursor);
+            for (int seen = 0; seen < KEYS_PER_CALL && Database.hasEntry(keys); seen++, keys.next()) {
+                add(new FlatKey(UnsafeByteOperations.unsafeWrap(keys.key())));
+            }
+            cursor = Database.hasEntry(keys) ? keys.key() : null;
+            complete = cursor == null;
+        }
+    }
+
+    private boolean hasBits(FlatKey key) {
+        return (words.get(wordOf(key)) & bitsOf(key)) == bitsOf(key);
+    }
+
+    private int wordOf(FlatKey key) {
+        return (int) Math.unsignedMultiplyHigh(key.hash, words.length());
+    }
+
+    /** A shift uses only the low six bits of its distance. */
+    private static long bitsOf(FlatKey key) {
+        int hash = (int) key.hash;
+        return 1L << hash | 1L << (hash >>> 6) | 1L << (hash >>> 12);
+    }
+}

@@ -1,0 +1,259 @@
+package io.lhstore.storage.memory;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.storage.record.FlatKey;
+import io.lhstore.storage.record.Stored;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Recent writes in a hash table, until they go to RocksDB in key order. A random insertion into RocksDB's skip list
+ * misses the processor's cache a dozen times, and one in order does not.
+ *
+ * <p>One thread adds while others look up. A record never changes, and is published by a releasing store.
+ */
+public final class Stage {
+    /** Takes a record's key, followed by its stamp unless it is a note, and its value, which is empty to delete. */
+    public interface Sink {
+        void accept(boolean isNote, long stamp, ByteBuffer key, ByteBuffer value) throws RocksDBException;
+    }
+
+    private static final VarHandle LONGS = MethodHandles.arrayElementVarHandle(long[].class);
+    private static final VarHandle INTS = MethodHandles.arrayElementVarHandle(int[].class);
+    private static final int BYTES_PER_RECORD = 128;
+    private static final int LOOK_AHEAD = 32;
+    private static final int CACHE_LINE = 64;
+    private static final long HIGH_HALF = -1L << 32;
+
+    // A record is named by its offset, and has these fields, the key, the stamp and the value. Offset 0 means none.
+    /** The key's record before this one. */
+    private static final int PREVIOUS = 0;
+    /** An earlier one still, chosen as in a skew-binary list, so that a search takes logarithmic time. */
+    private static final int JUMP = 4;
+
+    private static final int DEPTH = 8;
+    /** In a key's first record: the first record of another key whose position falls in the same slot. */
+    private static final int NEIGHBOUR = 12;
+
+    private static final int KEY_LENGTH = 16;
+    private static final int VALUE_LENGTH = 18;
+    private static final int IS_NOTE = 20;
+    private static final int KEY = 21;
+    private static final int MAX_RECORD_BYTES = KEY + Short.MAX_VALUE + Long.BYTES + Stored.MAX_BYTES;
+
+    private final MemorySegment memory;
+    private final ByteBuffer records;
+
+    /** Half of a key's hash over its newest record. */
+    private final long[] byKey;
+
+    private final int[] byPosition;
+
+    /** Half of the position over the record, for each record. */
+    private final long[] order;
+
+    private int count;
+    private int end = KEY;
+
+    /** How much of the order is final, during a drain. */
+    private int sorted;
+
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads that fill the cache.
+    private int touched;
+
+    public Stage(Arena arena, int bytes) {
+        memory = arena.allocate(bytes);
+        records = memory.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+        order = new long[bytes / BYTES_PER_RECORD];
+        byKey = new long[HashCommon.arraySize(order.length, 0.75f)];
+        byPosition = new int[byKey.length / 4];
+    }
+
+    /** Until it is, there is room for two more records, so a deletion and its note are never drained apart. */
+    public boolean isFull() {
+        return count + 2 > order.length || end + 2 * MAX_RECORD_BYTES > records.capacity();
+    }
+
+    /** Brings the slots that {@link #add} will need into the processor's cache. The result means nothing. */
+    public long touch(FlatKey key) {
+        return byKey[(int) key.hash & (byKey.length - 1)] + byPosition[slotOf(key.position)];
+    }
+
+    /** The same for the key's last record, once its slot is there. */
+    public long touchLast(FlatKey key) {
+        long entry = byKey[(int) key.hash & (byKey.length - 1)];
+        int record = ((entry ^ key.hash) & HIGH_HALF) == 0 ? (int) entry : 0;
+        return records.get(record) ^ records.get(record + CACHE_LINE);
+    }
+
+    public void add(FlatKey key, long stamp, ByteBuffer value) {
+        int record = end;
+        int stampAt = record + KEY + key.bytes.length;
+        records.putShort(record + KEY_LENGTH, (short) key.bytes.length)
+                .putShort(record + VALUE_LENGTH, (short) value.limit())
+                .put(record + IS_NOTE, (byte) (key.isNote ? 1 : 0))
+                .put(record + KEY, key.bytes)
+                .putLong(stampAt, stamp)
+                .put(stampAt + Long.BYTES, value.array(), value.arrayOffset(), value.limit());
+        end = stampAt + Long.BYTES + value.limit();
+        order[count++] = (key.position & HIGH_HALF) | record;
+
+        int slot = slotOf(key);
+        int previous = (int) byKey[slot];
+        link(record, previous);
+        LONGS.setRelease(byKey, slot, (key.hash & HIGH_HALF) | record);
+        if (previous == 0 && !key.isNote) {
+            int positionSlot = slotOf(key.position);
+            records.putInt(record + NEIGHBOUR, byPosition[positionSlot]);
+            INTS.setRelease(byPosition, positionSlot, record);
+        }
+    }
+
+    /** The bytes at offset 0 stay zero, so "none" reads as a record of depth 0 that jumps to itself. */
+    private void link(int record, int previous) {
+        int near = records.getInt(previous + JUMP);
+        int far = records.getInt(near + JUMP);
+        boolean evenHops = depth(previous) - depth(near) == depth(near) - depth(far);
+        records.putInt(record + PREVIOUS, previous)
+                .putInt(record + JUMP, evenHops ? far : previous)
+                .putInt(record + DEPTH, depth(previous) + 1);
+    }
+
+    /** The value of the key's last record with a stamp up to this one. */
+    public byte @Nullable [] find(FlatKey key, long stamp) {
+        long entry = (long) LONGS.getAcquire(byKey, slotOf(key));
+        // A slot that was free a moment ago may have been taken by another key.
+        int record = matches(entry, key) ? (int) entry : 0;
+        while (record != 0 && stamp(record) > stamp) {
+            int jump = records.getInt(record + JUMP);
+            record = jump != 0 && stamp(jump) > stamp ? jump : records.getInt(record + PREVIOUS);
+        }
+        if (record == 0) {
+            return null;
+        }
+        byte[] value = new byte[records.getShort(record + VALUE_LENGTH)];
+        records.get(keyEnd(record) + Long.BYTES, value);
+        return value;
+    }
+
+    /** Adds the keys of the versions at the position. Gives up, and returns false, after looking at {@code limit}. */
+    public boolean keysAt(long position, int limit, Collection<ByteString> keys) {
+        int record = (int) INTS.getAcquire(byPosition, slotOf(position));
+        for (int seen = 0; record != 0 && seen < limit; seen++, record = records.getInt(record + NEIGHBOUR)) {
+            if (Long.reverseBytes(records.getLong(record + KEY)) == position) {
+                keys.add(ByteString.copyFrom(records.slice(record + KEY, records.getShort(record + KEY_LENGTH))));
+            }
+        }
+        return record == 0;
+    }
+
+    /** Gives all records by key, and a key's oldest first. Nothing may be added any more. */
+    public void drainTo(Sink sink) throws RocksDBException {
+        sort();
+        ByteBuffer key = memory.asByteBuffer();
+        ByteBuffer value = memory.asByteBuffer();
+        for (int i = 0; i < count; i++) {
+            if (i % LOOK_AHEAD == 0) {
+                sortTiesAndTouch(i);
+            }
+            int record = (int) order[i];
+            boolean isNote = records.get(record + IS_NOTE) != 0;
+            int valueAt = keyEnd(record) + Long.BYTES;
+            key.limit(isNote ? keyEnd(record) : valueAt).position(record + KEY);
+            value.limit(valueAt + records.getShort(record + VALUE_LENGTH)).position(valueAt);
+            sink.accept(isNote, stamp(record), key, value);
+        }
+    }
+
+    private void sort() {
+        for (int i = 0; i < count; i++) {
+            order[i] ^= Long.MIN_VALUE;
+        }
+        Arrays.sort(order, 0, count);
+        sorted = 0;
+    }
+
+    /** Loads the next records together, so that their cache misses overlap, and orders those that share a position. */
+    private void sortTiesAndTouch(int from) {
+        int to = Math.min(count, from + LOOK_AHEAD);
+        int sum = 0;
+        for (int i = from; i < to; i++) {
+            int record = (int) order[i];
+            sum += records.get(record) + records.get(record + CACHE_LINE) + records.get(record + 2 * CACHE_LINE);
+        }
+        touched = sum;
+        while (sorted < to) {
+            int first = sorted++;
+            while (sorted < count && ((order[sorted] ^ order[first]) & HIGH_HALF) == 0) {
+                sorted++;
+            }
+            if (sorted - first > 1) {
+                LongArrays.quickSort(order, first, sorted, (a, b) -> compare((int) a, (int) b));
+            }
+        }
+    }
+
+    private int compare(int a, int b) {
+        int at = (int) MemorySegment.mismatch(memory, a + KEY, keyEnd(a), memory, b + KEY, keyEnd(b));
+        if (at < 0) {
+            return Integer.compare(a, b);
+        }
+        if (a + KEY + at == keyEnd(a) || b + KEY + at == keyEnd(b)) {
+            return Integer.compare(keyEnd(a) - a, keyEnd(b) - b);
+        }
+        return Byte.compareUnsigned(records.get(a + KEY + at), records.get(b + KEY + at));
+    }
+
+    /** No other thread may be using the stage. */
+    public void reset() {
+        Arrays.fill(byKey, 0);
+        Arrays.fill(byPosition, 0);
+        count = 0;
+        end = KEY;
+    }
+
+    /** The key's slot, or the free one that it would take. */
+    private int slotOf(FlatKey key) {
+        for (int slot = (int) key.hash; ; slot++) {
+            slot &= byKey.length - 1;
+            long entry = (long) LONGS.getAcquire(byKey, slot);
+            if (entry == 0 || matches(entry, key)) {
+                return slot;
+            }
+        }
+    }
+
+    private boolean matches(long entry, FlatKey key) {
+        int record = (int) entry;
+        return record != 0
+                && ((entry ^ key.hash) & HIGH_HALF) == 0
+                && (records.get(record + IS_NOTE) != 0) == key.isNote
+                && key.isAt(memory, record + KEY, keyEnd(record));
+    }
+
+    private int slotOf(long position) {
+        return (int) position & (byPosition.length - 1);
+    }
+
+    private int keyEnd(int record) {
+        return record + KEY + records.getShort(record + KEY_LENGTH);
+    }
+
+    private long stamp(int record) {
+        return records.getLong(keyEnd(record));
+    }
+
+    private int depth(int record) {
+        return records.getInt(record + DEPTH);
+    }
+}

@@ -1,0 +1,185 @@
+package io.lhstore.storage.os;
+
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.sun.nio.file.ExtendedOpenOption;
+import io.lhstore.storage.log.LogFrame;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The file system under a data folder. Tests override it to fail. */
+public class Disk {
+    public interface Write<T> {
+        T run() throws IOException;
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(Disk.class);
+    private static final long SPACE_POLL_MILLIS = 200;
+    private static final long FULL_BELOW_BYTES = 1 << 20;
+    private static final int PIECE_BYTES = 1 << 20;
+
+    private final Path folder;
+    private final FileStore store;
+    private volatile boolean closing;
+    private volatile long fullUntilNanos = System.nanoTime();
+
+    public Disk(Path folder) throws IOException {
+        this.folder = folder;
+        this.store = Files.getFileStore(folder);
+    }
+
+    /** For writes of whole, aligned blocks, which bypass the page cache where the file system allows it. */
+    public FileChannel openForBlocks(Path file) throws IOException {
+        if (LogFrame.BLOCK % store.getBlockSize() == 0) {
+            try {
+                return FileChannel.open(file, WRITE, ExtendedOpenOption.DIRECT);
+            } catch (IOException | UnsupportedOperationException e) {
+                LOG.debug("No direct writes to {}", file, e);
+            }
+        }
+        return FileChannel.open(file, WRITE);
+    }
+
+    public void syncData(FileChannel file) throws IOException {
+        file.force(false);
+    }
+
+    public void syncNames(Path folder) throws IOException {
+        sync(folder);
+    }
+
+    public long freeBytes() {
+        try {
+            return store.getUsableSpace();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Repeats a write of about so many bytes for as long as it fails for lack of space. */
+    public <T> T whenThereIsRoom(long bytes, Write<T> write) throws IOException {
+        boolean failedWithRoom = false;
+        while (true) {
+            try {
+                return write.run();
+            } catch (IOException e) {
+                // Java does not give the error's number, and space may have come back since the failure.
+                boolean full = freeBytes() < bytes + FULL_BELOW_BYTES;
+                if (full) {
+                    awaitSpace();
+                } else if (failedWithRoom) {
+                    throw e;
+                }
+                failedWithRoom = !full;
+            }
+        }
+    }
+
+    /** Pauses a writer that found the disk full. To the node, a full disk is a hung one until there is room again. */
+    public void awaitSpace() throws IOException {
+        if (closing) {
+            throw new IOException("The disk of " + folder + " is full");
+        }
+        if (!isFull()) {
+            LOG.warn("the disk of {} is full: writes wait until there is room", folder);
+        }
+        fullUntilNanos = System.nanoTime() + MILLISECONDS.toNanos(5 * SPACE_POLL_MILLIS);
+        try {
+            Thread.sleep(SPACE_POLL_MILLIS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("The disk of " + folder + " is full");
+        }
+    }
+
+    /** Whether a writer is waiting for room, or was a moment ago. */
+    public boolean isFull() {
+        return fullUntilNanos - System.nanoTime() > 0;
+    }
+
+    public void stopWaiting() {
+        closing = true;
+    }
+
+    /** Fills the buffer from its start, or as much of it as the file has, and flips it. */
+    public static ByteBuffer read(FileChannel file, long offset, ByteBuffer into) throws IOException {
+        while (into.hasRemaining()) {
+            int read = file.read(piece(into), offset + into.position());
+            if (read < 0) {
+                break;
+            }
+            into.position(into.position() + read);
+        }
+        return into.flip();
+    }
+
+    /** Writes the buffer from its start, and returns its length. */
+    public static int write(FileChannel file, long offset, ByteBuffer bytes) throws IOException {
+        while (bytes.hasRemaining()) {
+            bytes.position(bytes.position() + file.write(piece(bytes), offset + bytes.position()));
+        }
+        return bytes.limit();
+    }
+
+    /** The JDK copies a heap buffer through a direct one of the same size, which the thread then keeps. */
+    private static ByteBuffer piece(ByteBuffer bytes) {
+        return bytes.slice(
+                bytes.position(), bytes.isDirect() ? bytes.remaining() : Math.min(bytes.remaining(), PIECE_BYTES));
+    }
+
+    /** Makes a file's contents, or a folder's names, durable. */
+    public static void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, READ)) {
+            channel.force(true);
+        }
+    }
+
+    /** {@link Files#exists} also says no when it cannot tell, as without permission, and a missing part is damage. */
+    public static boolean exists(Path path) throws IOException {
+        try {
+            path.getFileSystem().provider().checkAccess(path);
+            return true;
+        } catch (NoSuchFileException e) {
+            return false;
+        }
+    }
+
+    /** Creates the folder and its missing parents, durably. */
+    public static void createFolder(Path folder) throws IOException {
+        Path parent = folder.toAbsolutePath().getParent();
+        if (parent != null && !Files.isDirectory(folder)) {
+            createFolder(parent);
+            Files.createDirectories(folder);
+            sync(parent);
+        }
+    }
+
+    public static List<Path> list(Path folder) throws IOException {
+        try (Stream<Path> entries = Files.list(folder)) {
+            return entries.sorted().toList();
+        }
+    }
+
+    public static void deleteTree(Path path) throws IOException {
+        if (Files.exists(path)) {
+            try (Stream<Path> tree = Files.walk(path)) {
+                for (Path entry : tree.toList().reversed()) {
+                    Files.delete(entry);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package io.lhstore.storage.rocks;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Makes the blocks of new tables larger when keys are long. An index has a whole key for each block below it, and its
+ * top level stays in memory. With keys as long as a block, that would be all of them.
+ */
+final class BlockSizes {
+    private static final long LEAST_BYTES = 4 << 10;
+    private static final int KEYS_PER_BLOCK = 32;
+
+    private final RocksDB rocks;
+    private final Map<ColumnFamilyHandle, Long> current = new HashMap<>();
+
+    BlockSizes(RocksDB rocks, List<ColumnFamilyHandle> families) {
+        this.rocks = rocks;
+        families.forEach(family -> current.put(family, LEAST_BYTES));
+    }
+
+    /** Goes by the keys in the indexes, where the long ones count for as much as they cost. */
+    void review() throws RocksDBException {
+        for (Map.Entry<ColumnFamilyHandle, Long> family : current.entrySet()) {
+            Map<String, String> tables = rocks.getMapProperty(family.getKey(), "rocksdb.aggregated-table-properties");
+            long keyBytes = number(tables, "index_size") / Math.max(1, number(tables, "num_data_blocks"));
+            long bytes = Math.max(LEAST_BYTES, Long.highestOneBit(KEYS_PER_BLOCK * keyBytes));
+            if (bytes != family.getValue()) {
+                rocks.setOptions(family.getKey(), blocksOf(bytes));
+                family.setValue(bytes);
+            }
+        }
+    }
+
+    private static long number(Map<String, String> properties, String name) {
+        return Long.parseLong(properties.getOrDefault(name, "0"));
+    }
+
+    /** RocksDB can change these while it runs, but its Java builder has no method for them. */
+    private static MutableColumnFamilyOptions blocksOf(long bytes) {
+        try {
+            var constructor = MutableColumnFamilyOptions.class.getDeclaredConstructor(String[].class, String[].class);
+            constructor.setAccessible(true);
+            return constructor.newInstance(
+                    new String[] {"block_based_table_factory"},
+                    new String[] {"{block_size=" + bytes + ";metadata_block_size=" + bytes + "}"});
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this RocksDB's options can't be built", e);
+        }
+    }
+}

@@ -1,0 +1,263 @@
+package io.lhstore.storage.rocks;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.lhstore.core.io.DamagedException;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Range;
+import io.lhstore.storage.os.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.locks.StampedLock;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** An open RocksDB: its column families, its errors, and a guard against using its native memory after closing. */
+public final class Database {
+    public interface Call<T> {
+        T call() throws RocksDBException;
+    }
+
+    public interface Action {
+        void run() throws RocksDBException;
+    }
+
+    public final RocksDB rocks;
+    public final Tuning tuning;
+
+    /** See {@code Stored}. */
+    public final ColumnFamilyHandle versions;
+
+    /** See {@code Note}. */
+    public final ColumnFamilyHandle notes;
+
+    /** See {@link State}. */
+    public final ColumnFamilyHandle state;
+
+    private final Path folder;
+    private final Disk disk;
+    private final WriteOptions unlogged;
+    private final BlockSizes blockSizes;
+    private final StampedLock guard = new StampedLock();
+    private boolean closed;
+
+    public Database(Path folder, long memoryBytes, Disk disk, boolean create) throws IOException {
+        NativeLibrary.load(folder.resolveSibling("unpacked"));
+        this.folder = folder;
+        this.disk = disk;
+        if (!create && !Disk.exists(folder.resolve("CURRENT"))) {
+            throw new DamagedException(folder.resolve("CURRENT") + " is missing", null);
+        }
+        try {
+            tuning = new Tuning(memoryBytes);
+        } catch (RocksDBException e) {
+            throw new IOException(explain(e), e);
+        }
+        List<ColumnFamilyHandle> families = new ArrayList<>();
+        try {
+            rocks = RocksDB.open(
+                    tuning.database.setCreateIfMissing(create).setCreateMissingColumnFamilies(create),
+                    folder.toString(),
+                    List.of(
+                            new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuning.versions),
+                            new ColumnFamilyDescriptor("notes".getBytes(US_ASCII), tuning.small),
+                            new ColumnFamilyDescriptor("state".getBytes(US_ASCII), tuning.small)),
+                    families);
+        } catch (RocksDBException e) {
+            tuning.close();
+            if (!create && Damage.isProvenBy(e)) {
+                throw damaged(e);
+            }
+            throw new IOException(explain(e), e);
+        }
+        versions = families.get(0);
+        notes = families.get(1);
+        state = families.get(2);
+        unlogged = new WriteOptions().setDisableWAL(true);
+        blockSizes = new BlockSizes(rocks, List.of(versions, notes));
+        try {
+            run(() -> {
+                whenThereIsRoom(blockSizes::review);
+                whenThereIsRoom(() -> rocks.enableAutoCompaction(families));
+            });
+        } catch (RuntimeException e) {
+            close(() -> {});
+            throw e;
+        }
+    }
+
+    /** Every use of the database goes through here, and none is nested in another. */
+    public <T> T call(Call<T> call) {
+        long held = guard.readLock();
+        try {
+            if (closed) {
+                throw new IllegalStateException("The rows in " + folder + " are closed");
+            }
+            return call.call();
+        } catch (RocksDBException e) {
+            throw failure(e);
+        } finally {
+            guard.unlockRead(held);
+        }
+    }
+
+    public void run(Action action) {
+        call(() -> {
+            action.run();
+            return true;
+        });
+    }
+
+    public void ifOpen(Runnable action) {
+        long held = guard.readLock();
+        try {
+            if (!closed) {
+                action.run();
+            }
+        } finally {
+            guard.unlockRead(held);
+        }
+    }
+
+    public void write(WriteBatch batch) throws RocksDBException {
+        tuning.compactionRate.tookIn(batch.getDataSize(), sortedRuns());
+        whenThereIsRoom(blockSizes::review);
+        whenThereIsRoom(() -> rocks.write(unlogged, batch));
+    }
+
+    /** Each file of level 0 is one, and so is each other level that has files. */
+    private long sortedRuns() {
+        return rocks.getColumnFamilyMetaData(versions).levels().stream()
+                .mapToLong(level -> Math.min(level.files().size(), level.level() == 0 ? Integer.MAX_VALUE : 1))
+                .sum();
+    }
+
+    public void flush() throws RocksDBException {
+        // Without the permission to stall, a flush waits for as long as compactions are behind.
+        try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true);
+                WriteBatch nothing = new WriteBatch()) {
+            whenThereIsRoom(() -> {
+                // RocksDB recovers only while no flush is queued. A write is refused until then, and queues none.
+                rocks.write(unlogged, nothing);
+                rocks.flush(options, List.of(versions, notes, state));
+            });
+        }
+    }
+
+    /** After a flush meets a full disk, RocksDB refuses writes until it finds room to flush again by itself. */
+    private void whenThereIsRoom(Action action) throws RocksDBException {
+        while (true) {
+            try {
+                action.run();
+                return;
+            } catch (RocksDBException e) {
+                if (!isDiskFull(e)) {
+                    throw e;
+                }
+            }
+            try {
+                disk.awaitSpace();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e.getMessage(), e);
+            }
+        }
+    }
+
+    /** Old versions count too. */
+    public long estimateKeys() throws RocksDBException {
+        return rocks.getLongProperty("rocksdb.estimate-num-keys");
+    }
+
+    public Map<String, Long> metrics() throws RocksDBException {
+        Map<String, String> levels = rocks.getMapProperty(versions, "rocksdb.cfstats");
+        long flushed = writtenBytes(levels, "L0");
+        Map<String, Long> metrics = new TreeMap<>();
+        metrics.put("rows_flush_written_bytes_total", flushed);
+        metrics.put("rows_compaction_written_bytes_total", writtenBytes(levels, "Sum") - flushed);
+        metrics.put(
+                "rows_compaction_pending_bytes", rocks.getLongProperty("rocksdb.estimate-pending-compaction-bytes"));
+        metrics.put("rows_table_file_bytes", rocks.getAggregatedLongProperty("rocksdb.total-sst-files-size"));
+        metrics.put("rows_memtable_bytes", rocks.getAggregatedLongProperty("rocksdb.size-all-mem-tables"));
+        metrics.put("rows_cache_bytes", tuning.cache.getUsage());
+        return metrics;
+    }
+
+    /** Level 0 gets the flushes, and now and then a merge of its own files. */
+    private static long writtenBytes(Map<String, String> levels, String level) {
+        return (long) (Double.parseDouble(levels.getOrDefault("compaction." + level + ".WriteGB", "0")) * (1 << 30));
+    }
+
+    /** Waits for calls in progress, lets {@code release} free what depends on the database, and closes it. */
+    public void close(Runnable release) {
+        long held = guard.writeLock();
+        try {
+            if (!closed) {
+                closed = true;
+                release.run();
+                rocks.close();
+                unlogged.close();
+                tuning.close();
+            }
+        } finally {
+            guard.unlockWrite(held);
+        }
+    }
+
+    /** An iterator that meets an error looks as if it had reached the end. */
+    public static boolean hasEntry(RocksIterator iterator) throws RocksDBException {
+        if (iterator.isValid()) {
+            return true;
+        }
+        iterator.status();
+        return false;
+    }
+
+    public static byte[] startOf(Range range) {
+        return Keys.startOf(range.first()).toByteArray();
+    }
+
+    /** Sorts after every key at the position, since no row's length starts with this byte. */
+    public static byte[] after(long position) {
+        return ByteBuffer.allocate(Keys.POSITION_BYTES + 1)
+                .putLong(position)
+                .put((byte) 0xff)
+                .array();
+    }
+
+    public static boolean is(RocksDBException e, Status.Code code) {
+        return e.getStatus() != null && e.getStatus().getCode() == code;
+    }
+
+    private static boolean isDiskFull(RocksDBException e) {
+        return is(e, Status.Code.IOError) && e.getStatus().getSubCode() == Status.SubCode.NoSpace;
+    }
+
+    public RuntimeException failure(RocksDBException e) {
+        return Damage.isProvenBy(e) ? damaged(e) : new UncheckedIOException(explain(e), new IOException(e));
+    }
+
+    private String explain(RocksDBException e) {
+        String advice = is(e, Status.Code.IOError)
+                ? ""
+                : " If a newer lhstore has used this folder, run that version. If the disk is at fault and the other"
+                        + " nodes are healthy, start this one with an empty folder.";
+        return "Cannot use the rows in " + folder + ": " + e.getMessage() + ". The data was kept." + advice;
+    }
+
+    private DamagedException damaged(RocksDBException e) {
+        return new DamagedException("The rows in " + folder + " are damaged: " + e.getMessage(), e);
+    }
+}

@@ -1,0 +1,38 @@
+package io.lhstore.storage.rocks;
+
+import io.lhstore.storage.record.Stored;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
+
+/** Options for reading the versions at a stamp, with the native memory that they point to. */
+public final class View implements AutoCloseable {
+    public static final long NEWEST = Long.MAX_VALUE;
+
+    public final ReadOptions options = new ReadOptions();
+    private final Slice stamp;
+    private @Nullable Slice end;
+
+    public View(long stamp, @Nullable Snapshot snapshot) {
+        this.stamp = new Slice(Stored.stampBytes(stamp));
+        options.setTimestamp(this.stamp).setSnapshot(snapshot);
+    }
+
+    /** For iterating over the newest versions of the keys below {@code end}. */
+    public static View until(byte[] end, @Nullable Snapshot snapshot) {
+        View view = new View(NEWEST, snapshot);
+        view.end = new Slice(end);
+        view.options.setIterateUpperBound(view.end);
+        return view;
+    }
+
+    @Override
+    public void close() {
+        options.close();
+        stamp.close();
+        if (end != null) {
+            end.close();
+        }
+    }
+}

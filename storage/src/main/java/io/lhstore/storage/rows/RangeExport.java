@@ -1,0 +1,194 @@
+package io.lhstore.storage.rows;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.RowChange.RollbackMarker;
+import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.io.Rows;
+import io.lhstore.protocol.Range;
+import io.lhstore.storage.record.Note;
+import io.lhstore.storage.record.Stored;
+import io.lhstore.storage.rocks.Database;
+import io.lhstore.storage.rocks.View;
+import io.lhstore.storage.values.ValueLog;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
+
+/** A range at a RocksDB snapshot: key by key, each key's versions oldest first, and then the markers. */
+public final class RangeExport implements Rows.Export {
+    private static final int CHANGE_OVERHEAD_BYTES = 16;
+    private static final int WINDOW_VERSIONS = 1024;
+
+    private final Database database;
+    private final VersionReader reader;
+    private final ValueLog values;
+    private final Range range;
+    private final RowWriter.Pinned pinned;
+    private final long safePoint;
+    private final Consumer<RangeExport> onClose;
+
+    /** Made on first use, so that the opening waits for neither a drain nor the disk. */
+    private @Nullable Cursor cursor;
+
+    private boolean released;
+
+    public RangeExport(
+            Database database,
+            VersionReader reader,
+            ValueLog values,
+            Range range,
+            RowWriter.Pinned pinned,
+            long safePoint,
+            Consumer<RangeExport> onClose) {
+        this.database = database;
+        this.reader = reader;
+        this.values = values;
+        this.range = range;
+        this.pinned = pinned;
+        this.safePoint = safePoint;
+        this.onClose = onClose;
+    }
+
+    /** A snapshot alone keeps neither older versions readable nor the files of large values. */
+    public long floorLimit() {
+        return Math.min(safePoint - 1, pinned.stamp() + 1);
+    }
+
+    @Override
+    public List<RowChange> next(int bytes) {
+        return database.call(() -> read(Math.max(1, bytes)));
+    }
+
+    private synchronized List<RowChange> read(int bytes) throws RocksDBException {
+        if (released) {
+            throw new IllegalStateException("The export is closed");
+        }
+        if (cursor == null) {
+            cursor = new Cursor(Staging.join(pinned.snapshot()));
+        }
+        List<RowChange> changes = new ArrayList<>();
+        long size = 0;
+        for (Version version; size < bytes && (version = cursor.nextVersion()) != null; ) {
+            changes.add(version);
+            size += CHANGE_OVERHEAD_BYTES + Stored.bytesOf(version);
+        }
+        for (RollbackMarker marker; size < bytes && (marker = cursor.nextMarker()) != null; ) {
+            changes.add(marker);
+            size += CHANGE_OVERHEAD_BYTES + marker.key().size();
+        }
+        return changes;
+    }
+
+    @Override
+    public void close() {
+        database.ifOpen(this::release);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Where the drain failed, there is no snapshot to release.
+    public synchronized void release() {
+        if (!released) {
+            released = true;
+            if (cursor != null) {
+                cursor.close();
+            }
+            pinned.snapshot().thenAccept(database.rocks::releaseSnapshot);
+            onClose.accept(this);
+        }
+    }
+
+    private final class Cursor {
+        private final Snapshot snapshot;
+        private final View view;
+        private final Slice notesEnd = new Slice(Database.after(range.last()));
+        private final ReadOptions notesOptions = new ReadOptions().setIterateUpperBound(notesEnd);
+        private final RocksIterator keys;
+        private final RocksIterator notes;
+
+        private ByteString key = ByteString.EMPTY;
+
+        /** The key's next versions, oldest first. Large values are not loaded yet. */
+        private final Deque<Stored> window = new ArrayDeque<>();
+
+        /** RocksDB finds versions only from newer to older. These are the last stamps of the key's other windows. */
+        private final LongArrayList laterWindows = new LongArrayList();
+
+        Cursor(Snapshot snapshot) {
+            this.snapshot = snapshot;
+            view = View.until(Database.after(range.last()), snapshot);
+            keys = database.rocks.newIterator(view.options.setFillCache(false));
+            notes = database.rocks.newIterator(database.notes, notesOptions.setSnapshot(snapshot));
+            keys.seek(Database.startOf(range));
+            notes.seek(Database.startOf(range));
+        }
+
+        @Nullable
+        Version nextVersion() throws RocksDBException {
+            if (window.isEmpty()) {
+                if (!laterWindows.isEmpty()) {
+                    walkBackFrom(Objects.requireNonNull(reader.at(key, laterWindows.popLong(), snapshot)), false);
+                } else if (Database.hasEntry(keys)) {
+                    key = UnsafeByteOperations.unsafeWrap(keys.key());
+                    walkBackFrom(new Stored(key, keys.value()), true);
+                    keys.next();
+                } else {
+                    return null;
+                }
+            }
+            Version version = window.removeFirst().load(values);
+            if (version == null) {
+                throw VersionReader.lostValue();
+            }
+            return version;
+        }
+
+        /** Fills the window. On the way to the oldest version, it keeps of each full window only where it began. */
+        private void walkBackFrom(Stored newest, boolean toOldest) throws RocksDBException {
+            for (Stored version = newest; version != null; ) {
+                // A version whose value was moved is there twice, and the later copy counts.
+                if (window.isEmpty() || window.getFirst().commit() != version.commit()) {
+                    if (window.size() == WINDOW_VERSIONS) {
+                        if (!toOldest) {
+                            return;
+                        }
+                        laterWindows.push(window.getLast().stamp());
+                        window.clear();
+                    }
+                    window.addFirst(version);
+                }
+                version = version.commit() < safePoint ? null : reader.at(key, version.stamp() - 1, snapshot);
+            }
+        }
+
+        @Nullable
+        RollbackMarker nextMarker() throws RocksDBException {
+            while (Database.hasEntry(notes)) {
+                Note note = Note.decode(notes.key());
+                notes.next();
+                if (note.isMarker()) {
+                    return new RollbackMarker(note.key(), note.time());
+                }
+            }
+            return null;
+        }
+
+        void close() {
+            keys.close();
+            notes.close();
+            view.close();
+            notesOptions.close();
+            notesEnd.close();
+        }
+    }
+}

@@ -1,0 +1,297 @@
+package io.lhstore.storage.rows;
+
+import io.lhstore.core.io.Encoding;
+import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.RowChange.Clear;
+import io.lhstore.core.io.RowChange.RollbackMarker;
+import io.lhstore.core.io.RowChange.SaveCheckpoint;
+import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.protocol.Range;
+import io.lhstore.storage.memory.LookAhead;
+import io.lhstore.storage.memory.SizeSample;
+import io.lhstore.storage.record.FlatKey;
+import io.lhstore.storage.record.Note;
+import io.lhstore.storage.record.Stored;
+import io.lhstore.storage.rocks.Database;
+import io.lhstore.storage.rocks.State;
+import io.lhstore.storage.values.ValueFile;
+import io.lhstore.storage.values.ValueLog;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Snapshot;
+
+/** Puts the node's changes and the collector's in one order, gives each its stamp, and stages them. */
+public final class RowWriter {
+    /** RocksDB as of a stamp, once the changes up to it have been drained. */
+    record Pinned(long stamp, CompletableFuture<Snapshot> snapshot) {}
+
+    /** Seconds of writes, even on a small node: commits arrive that far out of order just when it is overloaded. */
+    private static final int COMMIT_BOUNDS = 1 << 18;
+
+    private final Database database;
+    private final Staging staging;
+    private final ValueLog values;
+    private final VersionReader reader;
+    private final Clears clears;
+    private final SizeSample sample;
+
+    private final ByteBuffer value = ByteBuffer.allocate(Stored.MAX_BYTES);
+
+    /** By a key's hash, a commit that no stored version of it exceeds. It spares nearly every write a lookup. */
+    private final long[] commitBounds = new long[COMMIT_BOUNDS];
+
+    private final LookAhead ahead;
+    private final AtomicLong drainedStamp = new AtomicLong();
+    private final AtomicLong flushedStamp = new AtomicLong();
+    private long sequence;
+    private long stamp;
+
+    // What belongs to the active stage.
+    private final List<Clears.Clear> stagedClears = new ArrayList<>();
+    private final Map<State, Encoding> stagedState = new EnumMap<>(State.class);
+    private boolean changed;
+
+    /** A scan before this time or earlier has no need of the active stage. */
+    private long oldestStaged = Long.MAX_VALUE;
+
+    private long oldestDraining = Long.MAX_VALUE;
+
+    public RowWriter(
+            Database database, Staging staging, ValueLog values, VersionReader reader, Clears clears, SizeSample sample)
+            throws RocksDBException {
+
+        this.database = database;
+        this.staging = staging;
+        this.values = values;
+        this.reader = reader;
+        this.clears = clears;
+        this.sample = sample;
+        ahead = new LookAhead(List.of(
+                key -> commitBounds[boundOf(key)],
+                key -> staging.active().touch(key),
+                reader::touch,
+                sample::touch,
+                key -> staging.active().touchLast(key),
+                reader::touchEntry));
+        ByteBuffer progress = State.PROGRESS.read(database);
+        sequence = progress.hasRemaining() ? progress.getLong() : 0;
+        stamp = progress.hasRemaining() ? progress.getLong() : 0;
+        Arrays.fill(commitBounds, stamp);
+        drainedStamp.set(stamp);
+        flushedStamp.set(stamp);
+    }
+
+    public synchronized long sequence() {
+        return sequence;
+    }
+
+    public synchronized long stamp() {
+        return stamp;
+    }
+
+    /** The changes through this stamp are in RocksDB. */
+    long drainedStamp() {
+        return drainedStamp.get();
+    }
+
+    /** The changes through this stamp are durable. */
+    public long flushedStamp() {
+        return flushedStamp.get();
+    }
+
+    public synchronized void write(long sequence, List<RowChange> changes) throws RocksDBException {
+        staging.checkNoDrainFailed();
+        changed |= sequence > this.sequence;
+        this.sequence = Math.max(this.sequence, sequence);
+        for (int i = 0; i < changes.size(); i++) {
+            if (i % LookAhead.CHANGES == 0) {
+                ahead.prepare(changes.subList(i, Math.min(changes.size(), i + LookAhead.CHANGES)));
+            }
+            switch (changes.get(i)) {
+                case Version version -> write(ahead.nextKey(), version);
+                case RollbackMarker marker -> stage(new Note(marker.key(), marker.start(), true));
+                case Clear clear -> clear(clear.range());
+                case SaveCheckpoint save -> saveCheckpoint(save.checkpoint());
+            }
+        }
+    }
+
+    private int boundOf(FlatKey key) {
+        return (int) key.hash & (commitBounds.length - 1);
+    }
+
+    private void write(FlatKey key, Version version) throws RocksDBException {
+        sample.record(key, version.value() == null ? 0 : Stored.bytesOf(version));
+        long bound = commitBounds[boundOf(key)];
+        commitBounds[boundOf(key)] = Math.max(bound, version.commit());
+        if (version.commit() <= bound) {
+            // A version that is written again must not hide the later ones that are already there.
+            Stored newest = reader.peek(version.key());
+            if (newest != null && newest.commit() >= version.commit()) {
+                return;
+            }
+        }
+        stage(key, version);
+        oldestStaged = Math.min(oldestStaged, version.commit());
+        if (version.value() == null) {
+            append(new Note(version.key(), version.commit(), false));
+        }
+    }
+
+    private void clear(Range range) {
+        Clears.Clear clear = new Clears.Clear(range, nextStamp(0));
+        clears.add(clear);
+        reader.cleared(range);
+        stagedClears.add(clear);
+        sample.clear(range);
+        oldestStaged = Long.MIN_VALUE;
+    }
+
+    /** The sample is as of the checkpoint, so the changes that are made again after a restart bring it up to date. */
+    private void saveCheckpoint(Encoding checkpoint) {
+        changed = true;
+        stagedState.put(State.CHECKPOINT, checkpoint);
+        byte[] saved = sample.save();
+        if (saved != null) {
+            stage(State.SAMPLE, saved);
+        }
+    }
+
+    /** Removes a note whose time is below the safe point, and the deletion that it stands for. */
+    public synchronized void expire(Note note) throws RocksDBException {
+        Stored newest = note.isMarker() ? null : reader.peek(note.key());
+        makeRoom();
+        if (newest != null && newest.isDeletion() && newest.commit() == note.time()) {
+            // RocksDB keeps its own tombstone for as long as any version lies under it.
+            FlatKey key = new FlatKey(note.key());
+            staging.active().add(key, nextStamp(0), value.clear().flip());
+            reader.written(key, value, false);
+        }
+        staging.active().add(new FlatKey(note), nextStamp(0), value.clear().flip());
+    }
+
+    /**
+     * Writes a large version again under a new stamp, which moves its value, if it {@link VersionReader#isStillNewest}.
+     * Returns the bytes that this adds to the value log.
+     */
+    public synchronized int move(Version version, long itsStamp, long drains) throws RocksDBException {
+        if (!reader.isStillNewest(version.key(), itsStamp, drains)) {
+            return 0;
+        }
+        stage(new FlatKey(version.key()), version);
+        return ValueFile.HEADER_BYTES + Stored.bytesOf(version);
+    }
+
+    /** On return the file takes no more values, and a lookup finds the version of each one that it holds. */
+    public synchronized void seal(ValueFile file) {
+        values.seal(file);
+    }
+
+    /** Every value in the file has been moved or written over by now. */
+    public synchronized void retire(ValueFile file) {
+        file.retiredAt = nextStamp(0);
+    }
+
+    private void stage(FlatKey key, Version version) {
+        makeRoom();
+        long next = nextStamp(version.commit());
+        Stored.encode(version, next, values, value.clear());
+        staging.active().add(key, next, value.flip());
+        reader.written(key, value, Stored.bytesOf(version) >= Stored.LARGE_BYTES);
+    }
+
+    private void stage(State state, byte[] bytes) {
+        stagedState.put(state, Encoding.of(bytes));
+    }
+
+    private void stage(Note note) {
+        makeRoom();
+        append(note);
+    }
+
+    private void append(Note note) {
+        long next = nextStamp(0);
+        staging.active()
+                .add(new FlatKey(note), next, value.clear().putLong(next).flip());
+    }
+
+    private long nextStamp(long atLeast) {
+        changed = true;
+        stamp = Math.max(stamp + 1, atLeast);
+        return stamp;
+    }
+
+    private void makeRoom() {
+        if (staging.active().isFull()) {
+            rotate();
+        }
+    }
+
+    private void rotate() {
+        if (!changed) {
+            return;
+        }
+        long through = stamp;
+        stage(
+                State.PROGRESS,
+                ByteBuffer.allocate(2 * Long.BYTES)
+                        .putLong(sequence)
+                        .putLong(through)
+                        .array());
+        stage(State.CLEARS, clears.save());
+        stage(State.VALUES, values.save());
+        staging.rotate(List.copyOf(stagedClears), new EnumMap<>(stagedState), () -> drainedStamp.set(through));
+
+        stagedClears.clear();
+        stagedState.clear();
+        changed = false;
+        oldestDraining = oldestStaged;
+        oldestStaged = Long.MAX_VALUE;
+    }
+
+    /** Returns the stamp that it drained through. */
+    public long drain() {
+        // Waiting here first spares the node's writes that wait.
+        staging.awaitDrain();
+        long through;
+        synchronized (this) {
+            rotate();
+            through = stamp;
+        }
+        staging.awaitDrain();
+        return through;
+    }
+
+    /** The later pages of a scan find nothing to drain, since what is written meanwhile commits after its time. */
+    void drainCommitsBefore(long time) {
+        boolean needsActive;
+        boolean needsDraining;
+        synchronized (this) {
+            needsActive = oldestStaged < time;
+            needsDraining = oldestDraining < time;
+        }
+        if (needsActive) {
+            drain();
+        } else if (needsDraining) {
+            staging.awaitDrain();
+        }
+    }
+
+    public void flush() throws RocksDBException {
+        long through = drain();
+        database.flush();
+        flushedStamp.accumulateAndGet(through, Math::max);
+    }
+
+    public synchronized Pinned pin() {
+        rotate();
+        return new Pinned(stamp, staging.afterDrain(database.rocks::getSnapshot));
+    }
+}

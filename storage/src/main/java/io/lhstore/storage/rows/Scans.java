@@ -1,0 +1,106 @@
+package io.lhstore.storage.rows;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.io.Rows.Page;
+import io.lhstore.protocol.Keys;
+import io.lhstore.storage.record.Stored;
+import io.lhstore.storage.rocks.Database;
+import io.lhstore.storage.rocks.View;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+
+/** Pages of keys in order. A listing merges its row's staged keys in; a wider scan has the stages drained first. */
+public final class Scans {
+    private static final int KEYS_PER_PAGE = 10_000;
+
+    private final Database database;
+    private final Staging staging;
+    private final Clears clears;
+    private final VersionReader reader;
+    private final RowWriter writer;
+
+    public Scans(Database database, Staging staging, Clears clears, VersionReader reader, RowWriter writer) {
+        this.database = database;
+        this.staging = staging;
+        this.clears = clears;
+        this.reader = reader;
+        this.writer = writer;
+    }
+
+    public Page scan(ByteString from, ByteString prefix, long lastPosition, long before, int limit, int bytes)
+            throws RocksDBException {
+        ByteString start = Keys.ORDER.compare(from, prefix) < 0 ? prefix : from;
+        byte[] end = endOf(prefix, lastPosition);
+        ByteString endKey = UnsafeByteOperations.unsafeWrap(end);
+        if (Keys.ORDER.compare(start, endKey) >= 0) {
+            return new Page(List.of(), null);
+        }
+        NavigableSet<ByteString> staged = stagedKeys(prefix, before);
+        try (View view = View.until(end, null);
+                RocksIterator stored = database.rocks.newIterator(view.options)) {
+            stored.seek(start.toByteArray());
+            return page(stored, new TreeSet<>(staged.subSet(start, true, endKey, false)), before, limit, bytes);
+        }
+    }
+
+    /** On return, each version that the scan needs is in RocksDB, or its key is in the result. */
+    private NavigableSet<ByteString> stagedKeys(ByteString prefix, long before) {
+        NavigableSet<ByteString> keys = null;
+        if (prefix.size() >= Keys.POSITION_BYTES && clears.stampAt(Keys.position(prefix)) <= writer.drainedStamp()) {
+            keys = staging.keysAt(Keys.position(prefix));
+        }
+        if (keys != null) {
+            return keys;
+        }
+        writer.drainCommitsBefore(before);
+        return new TreeSet<>(Keys.ORDER);
+    }
+
+    private static byte[] endOf(ByteString prefix, long lastPosition) {
+        byte[] end = Database.after(lastPosition);
+        for (int i = prefix.size() - 1; i >= 0; i--) {
+            if (prefix.byteAt(i) != (byte) 0xff) {
+                byte[] afterPrefix = prefix.substring(0, i + 1).toByteArray();
+                afterPrefix[i]++;
+                return Arrays.compareUnsigned(afterPrefix, end) < 0 ? afterPrefix : end;
+            }
+        }
+        return end;
+    }
+
+    private Page page(RocksIterator stored, NavigableSet<ByteString> staged, long before, int limit, int bytes)
+            throws RocksDBException {
+        List<Version> versions = new ArrayList<>();
+        long size = 0;
+        ByteString storedKey = keyOf(stored);
+        for (int seen = 0; ; seen++) {
+            boolean isStaged =
+                    !staged.isEmpty() && (storedKey == null || Keys.ORDER.compare(staged.first(), storedKey) <= 0);
+            ByteString key = isStaged ? staged.removeFirst() : storedKey;
+            if (key == null || (seen > 0 && (versions.size() >= limit || size >= bytes || seen >= KEYS_PER_PAGE))) {
+                return new Page(versions, key);
+            }
+            Version version = reader.read(isStaged ? reader.newest(key) : new Stored(key, stored.value()), before);
+            if (version != null && version.value() != null) {
+                versions.add(version);
+                size += Stored.bytesOf(version);
+            }
+            if (key.equals(storedKey)) {
+                stored.next();
+                storedKey = keyOf(stored);
+            }
+        }
+    }
+
+    private static @Nullable ByteString keyOf(RocksIterator stored) throws RocksDBException {
+        return Database.hasEntry(stored) ? UnsafeByteOperations.unsafeWrap(stored.key()) : null;
+    }
+}

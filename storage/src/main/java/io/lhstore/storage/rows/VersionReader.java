@@ -1,0 +1,241 @@
+package io.lhstore.storage.rows;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.io.Rows.Answer;
+import io.lhstore.protocol.Range;
+import io.lhstore.storage.memory.KeyFilter;
+import io.lhstore.storage.memory.NewestCache;
+import io.lhstore.storage.memory.NewestCache.Demand;
+import io.lhstore.storage.record.FlatKey;
+import io.lhstore.storage.record.Note;
+import io.lhstore.storage.record.Stored;
+import io.lhstore.storage.rocks.Database;
+import io.lhstore.storage.rocks.View;
+import io.lhstore.storage.values.ValueLog;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Snapshot;
+import org.rocksdb.Status;
+
+/** Looks up one key, in the cache, the stages and RocksDB. Nearly every read wants only the newest version. */
+public final class VersionReader implements AutoCloseable {
+    /** A key's last version that committed before some time, and its first that did not. */
+    public record Around(@Nullable Stored before, @Nullable Stored after) {}
+
+    private static final byte[] NO_VERSION = {};
+    private static final int LARGE_BYTES_PER_CACHE_BYTE = 16;
+
+    private final Database database;
+    private final Staging staging;
+    private final Clears clears;
+    private final ValueLog values;
+    private final NewestCache cache;
+    private final KeyFilter filter;
+    private final View newest = new View(View.NEWEST, null);
+
+    /** RocksDB refuses reads below its floor after a start, but below a raised one only from its next flush on. */
+    private volatile long floor;
+
+    private volatile boolean cachesLarge = true;
+
+    public VersionReader(
+            Database database, Staging staging, Clears clears, ValueLog values, NewestCache cache, KeyFilter filter) {
+        this.filter = filter;
+        this.cache = cache;
+        this.database = database;
+        this.staging = staging;
+        this.clears = clears;
+        this.values = values;
+    }
+
+    public @Nullable Stored newest(ByteString key) throws RocksDBException {
+        return newest(key, true);
+    }
+
+    /** For the writer and the cleaner, whose keys are not worth a place in the cache. */
+    public @Nullable Stored peek(ByteString key) throws RocksDBException {
+        return newest(key, false);
+    }
+
+    public boolean isCached(ByteString key) {
+        return cache.get(new FlatKey(key), false) != null;
+    }
+
+    /** See {@link #isStillNewest}. */
+    public long drains() {
+        return staging.drains();
+    }
+
+    /**
+     * For the writer, about a version that a lookup found to be the newest, in RocksDB at least. Unless a stage has been
+     * drained since the count was taken, before that lookup, any later version is still in a stage.
+     */
+    boolean isStillNewest(ByteString key, long stamp, long drains) throws RocksDBException {
+        FlatKey flat = new FlatKey(key);
+        byte[] staged = staging.find(flat, View.NEWEST);
+        if (staging.drains() != drains) {
+            Stored newest = peek(key);
+            return newest != null && newest.stamp() == stamp;
+        }
+        return stamp > clears.stampAt(flat.position)
+                && (staged == null || (staged.length > 0 && new Stored(key, staged).stamp() == stamp));
+    }
+
+    /** Brings what {@link #written} will need into the processor's cache. The result means nothing. */
+    public long touch(FlatKey key) {
+        return filter.touch(key) + cache.touch(key);
+    }
+
+    /** The same for what the loads of {@link #touch} lead to. */
+    long touchEntry(FlatKey key) {
+        return cache.touchEntry(key);
+    }
+
+    /** To be called for each version that is staged. The cleaner will ask for every key that had a large value. */
+    void written(FlatKey key, ByteBuffer value, boolean isLarge) {
+        // In this order, a reader that the filter misled holds a ticket that the cache refuses.
+        Demand ifSmall = filter.add(key) ? Demand.POSSIBLE : Demand.UNKNOWN;
+        cache.written(key, value, isLarge && cachesLarge ? Demand.CERTAIN : ifSmall);
+    }
+
+    /** Where the cache cannot hold the keys of all large values, they would only push out those that are read. */
+    public void observeLargeBytes(long bytes) {
+        cachesLarge = bytes / LARGE_BYTES_PER_CACHE_BYTE < database.tuning.newestCacheBytes;
+    }
+
+    /** To be called before anything below the stamp is freed or forgotten. */
+    public void refuseBelow(long stamp) {
+        floor = stamp;
+        clears.forgetBelow(stamp);
+    }
+
+    void cleared(Range range) {
+        cache.clear(range);
+    }
+
+    private @Nullable Stored newest(ByteString key, boolean remember) throws RocksDBException {
+        FlatKey flat = new FlatKey(key);
+        byte[] value = cache.get(flat, remember);
+        if (value == null) {
+            int ticket = cache.ticket(flat);
+            value = filter.excludes(flat)
+                    ? NO_VERSION
+                    : Objects.requireNonNullElse(find(flat, View.NEWEST), NO_VERSION);
+            if (remember) {
+                cache.fill(flat, ticket, value);
+            }
+        }
+        return value.length == 0 ? null : new Stored(key, value);
+    }
+
+    /** Answers only with the newest version, and only if the cache or the filter knows it. */
+    public @Nullable Answer readAtOnce(ByteString key, long time) {
+        FlatKey flat = new FlatKey(key);
+        byte[] value = cache.get(flat, true);
+        if (value == null ? filter.excludes(flat) : value.length == 0) {
+            return new Answer(null);
+        }
+        Stored newest = value == null ? null : new Stored(key, value);
+        Version version = newest == null || newest.commit() >= time ? null : newest.loadAtOnce(values);
+        return version == null ? null : new Answer(version);
+    }
+
+    public boolean hasMarker(ByteString key, long start) throws RocksDBException {
+        return find(new FlatKey(new Note(key, start, true)), View.NEWEST) != null;
+    }
+
+    /** The last version that committed before the time, given the key's newest. */
+    public @Nullable Version read(@Nullable Stored newest, long time) throws RocksDBException {
+        for (Stored found = around(newest, time).before(); found != null; ) {
+            Version version = found.load(values);
+            if (version != null) {
+                return version;
+            }
+            // The value was moved, or the floor rose, after the lookup. Another leads elsewhere or nowhere.
+            Stored again = around(newest(found.key), time).before();
+            if (again != null && again.stamp() == found.stamp()) {
+                throw lostValue();
+            }
+            found = again;
+        }
+        return null;
+    }
+
+    /** A bug, and no damage: a lost file is found at the start. */
+    public static IllegalStateException lostValue() {
+        return new IllegalStateException("The rows point to a value whose file was freed");
+    }
+
+    /**
+     * A key's stamps rise with its commits, so this can bisect. It also tries the direct predecessor in each round,
+     * which is what ends the search, and is the usual answer.
+     */
+    public Around around(@Nullable Stored newest, long time) throws RocksDBException {
+        if (newest == null || newest.commit() < time) {
+            return new Around(newest, null);
+        }
+        Stored after = newest;
+        // No version that committed at the time or later has a stamp up to this one.
+        long low = Math.max(0, time - 1);
+        while (true) {
+            Stored previous = at(newest.key, after.stamp() - 1);
+            if (previous == null || previous.commit() < time) {
+                return new Around(previous, after);
+            }
+            after = previous;
+            long middle = low + (after.stamp() - low) / 2;
+            Stored probe = at(newest.key, middle);
+            if (probe == null || probe.commit() < time) {
+                low = middle;
+            } else {
+                after = probe;
+            }
+        }
+    }
+
+    /** The version with the highest stamp up to this one. Null also if that stamp is below the floor. */
+    private @Nullable Stored at(ByteString key, long stamp) throws RocksDBException {
+        byte[] value = find(new FlatKey(key), stamp);
+        return value == null ? null : new Stored(key, value);
+    }
+
+    /** The same at a snapshot of RocksDB alone, which is exact only for a stamp since the key's last clear. */
+    @Nullable
+    Stored at(ByteString key, long stamp, Snapshot snapshot) throws RocksDBException {
+        byte[] value = get(key.toByteArray(), stamp, snapshot);
+        return value == null ? null : new Stored(key, value);
+    }
+
+    private byte @Nullable [] find(FlatKey key, long stamp) throws RocksDBException {
+        long cleared = clears.stampAt(key.position);
+        byte[] value = staging.find(key, stamp);
+        if (value == null) {
+            value = key.isNote ? database.rocks.get(database.notes, key.bytes) : get(key.bytes, stamp, null);
+        }
+        // Versions and notes both start with their stamp.
+        return value == null || value.length == 0 || ByteBuffer.wrap(value).getLong() < cleared ? null : value;
+    }
+
+    private byte @Nullable [] get(byte[] key, long stamp, @Nullable Snapshot snapshot) throws RocksDBException {
+        if (stamp == View.NEWEST && snapshot == null) {
+            return database.rocks.get(newest.options, key);
+        }
+        try (View view = new View(stamp, snapshot)) {
+            byte[] value = database.rocks.get(view.options, key);
+            return stamp < floor ? null : value;
+        } catch (RocksDBException e) {
+            if (Database.is(e, Status.Code.InvalidArgument)) {
+                return null;
+            }
+            throw e;
+        }
+    }
+
+    @Override
+    public void close() {
+        newest.close();
+    }
+}

@@ -1,0 +1,91 @@
+package io.lhstore.storage.values;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.lhstore.storage.os.CachedPages;
+import io.lhstore.storage.os.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** One file of the {@link ValueLog}, and the form of its records: a checksum, two lengths, the key and the value. */
+public final class ValueFile {
+    public static final int HEADER_BYTES = 3 * Integer.BYTES;
+
+    public record Entry(ByteString key, ByteString value) {}
+
+    public final int id;
+    final FileChannel channel;
+
+    /** For {@link CachedPages}. */
+    final int descriptor;
+
+    /** The bytes of records that have been written to the file. A recycled file has stale ones after them. */
+    public volatile int length;
+
+    /** 0, or a stamp from which on no read leads here. */
+    public volatile long retiredAt;
+
+    ValueFile(int id, Path path, FileChannel channel) {
+        this.id = id;
+        this.channel = channel;
+        descriptor = CachedPages.open(path);
+    }
+
+    /** To be called once. */
+    public void close() throws IOException {
+        CachedPages.close(descriptor);
+        channel.close();
+    }
+
+    public long address(int offset) {
+        return (long) id << 32 | offset;
+    }
+
+    public static int idOf(long address) {
+        return (int) (address >>> 32);
+    }
+
+    public static void encode(long address, ByteString key, ByteString value, ByteBuffer out) {
+        int start = out.position();
+        out.putInt(0).putInt(key.size()).putInt(value.size());
+        key.copyTo(out);
+        value.copyTo(out);
+        out.putInt(start, checksum(address, out.slice(start, out.position() - start)));
+    }
+
+    /** The length that the record at this index claims. */
+    public static long lengthAt(ByteBuffer bytes, int at) {
+        return HEADER_BYTES
+                + Integer.toUnsignedLong(bytes.getInt(at + 4))
+                + Integer.toUnsignedLong(bytes.getInt(at + 8));
+    }
+
+    /** Null unless the bytes are exactly the record that was written at the address. The result shares them. */
+    public static @Nullable Entry decode(long address, ByteBuffer record) {
+        if (record.limit() < HEADER_BYTES
+                || lengthAt(record, 0) != record.limit()
+                || record.getInt(0) != checksum(address, record)) {
+            return null;
+        }
+        int keyAt = record.arrayOffset() + HEADER_BYTES;
+        return new Entry(
+                UnsafeByteOperations.unsafeWrap(record.array(), keyAt, record.getInt(4)),
+                UnsafeByteOperations.unsafeWrap(record.array(), keyAt + record.getInt(4), record.getInt(8)));
+    }
+
+    /** The address is mixed in, so that a record from the file's earlier life does not pass. */
+    private static int checksum(long address, ByteBuffer record) {
+        CRC32C crc = new CRC32C();
+        crc.update(record.slice(Integer.BYTES, record.limit() - Integer.BYTES));
+        return (int) crc.getValue() ^ idOf(address) * 0x9e3779b9 ^ (int) address;
+    }
+
+    /** Fills the buffer, or as much of it as the file has, and flips it. */
+    public ByteBuffer read(int offset, ByteBuffer into) throws IOException {
+        return Disk.read(channel, offset, into);
+    }
+}

@@ -1,0 +1,218 @@
+package io.lhstore.storage.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.DamagedException;
+import io.lhstore.core.io.Log;
+import io.lhstore.core.io.LogContract;
+import io.lhstore.protocol.wire.LogBatch;
+import io.lhstore.protocol.wire.LogRecord;
+import io.lhstore.protocol.wire.Snapshot;
+import io.lhstore.storage.os.Disk;
+import io.lhstore.storage.os.FaultyDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SegmentedLogTest extends LogContract {
+    private static final long SALT = 0x1234_5678_9abc_def0L;
+    private static final int SECTOR = 512;
+
+    @TempDir
+    Path path;
+
+    private FaultyDisk disk;
+    private SegmentedLog open;
+
+    @BeforeEach
+    void findDisk() throws IOException {
+        disk = new FaultyDisk(path);
+    }
+
+    @Override
+    protected Log restart() {
+        close();
+        open = new SegmentedLog(path, SALT, disk);
+        return open;
+    }
+
+    @AfterEach
+    void close() {
+        try {
+            if (open != null) {
+                open.close();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Map<Path, byte[]> contents() throws IOException {
+        Map<Path, byte[]> contents = new HashMap<>();
+        for (Path file : Disk.list(path)) {
+            contents.put(file, Files.readAllBytes(file));
+        }
+        return contents;
+    }
+
+    private long bytesOnDisk() throws IOException {
+        return Disk.list(path).stream()
+                .mapToLong(file -> file.toFile().length())
+                .sum();
+    }
+
+    @Test
+    void aBatchOfOverAHundredMebibytesIsKept() {
+        List<LogBatch> batches = List.of(batch(1, 10), batch(2, 130 << 20), batch(3, 10));
+        started(batches);
+        assertThat(replay(restart(), 0).equals(batches)).isTrue();
+    }
+
+    @Test
+    void staysSmallAndReusesItsFiles() throws IOException {
+        Log log = started(batches(1, 3, 100));
+        assertThat(bytesOnDisk()).isLessThan(256 << 10);
+        for (LogBatch batch : batches(4, 600, 100_000)) {
+            log.append(batch);
+            log.dropThrough(batch.getSequence() / 20 * 20);
+        }
+        assertThat(bytesOnDisk()).isLessThan(8 << 20);
+        assertThat(Disk.list(path))
+                .allMatch(file -> file.getFileName().toString().length() == "0.segment".length());
+    }
+
+    @Test
+    void nothingSucceedsAfterAFailedSync() {
+        Log log = started(batches(1, 2, 100));
+        disk.failNextSync.set(true);
+        assertThatThrownBy(() -> log.append(batch(3, 100))).hasMessageContaining("Input/output error");
+        assertThatThrownBy(() -> log.append(batch(3, 100))).hasMessageContaining("failed earlier");
+        assertThatThrownBy(() -> log.append(batch(4, 100))).hasMessageContaining("failed earlier");
+        assertThatThrownBy(() -> log.dropThrough(2)).hasMessageContaining("failed earlier");
+        assertThat(replay(restart(), 0)).startsWith(batch(1, 100), batch(2, 100));
+    }
+
+    @Test
+    void anAppendFailsIfItsFilesNameCannotBeSynced() {
+        Log log = started(List.of());
+        disk.failNextSyncOfNames.set(true);
+        assertThatThrownBy(() -> log.append(batch(1, 100))).hasMessageContaining("Input/output error");
+    }
+
+    @Test
+    void refusesABatchOutOfTurn() {
+        Log log = started(batches(1, 2, 100));
+        assertThatThrownBy(() -> log.append(batch(4, 100))).isInstanceOf(IllegalArgumentException.class);
+        log.append(batch(3, 100));
+        assertThat(replay(restart(), 0)).isEqualTo(batches(1, 3, 100));
+    }
+
+    /** Each crash keeps a random set of the sectors that the last append changed, in new and in recycled files. */
+    @Test
+    void aTornAppendLosesAtMostItself() throws IOException {
+        Random random = new Random(1);
+        Log log = started(List.of());
+        List<LogBatch> kept = new ArrayList<>();
+        long dropped = 0;
+        int lost = 0;
+        for (int crash = 0; crash < 250; crash++) {
+            if (random.nextInt(4) == 0) {
+                dropped += kept.size();
+                kept.clear();
+                log.dropThrough(dropped);
+            }
+            kept.add(batch(dropped + kept.size() + 1, random.nextInt(300_000)));
+            log.append(kept.getLast());
+            Map<Path, byte[]> before = contents();
+            LogBatch torn = batch(dropped + kept.size() + 1, random.nextInt(1 << random.nextInt(20)));
+            log.append(torn);
+            double loss = Math.pow(random.nextDouble(), 3);
+            for (Map.Entry<Path, byte[]> file : contents().entrySet()) {
+                byte[] now = file.getValue();
+                byte[] old = before.getOrDefault(file.getKey(), new byte[0]);
+                byte[] padded = Arrays.copyOf(old, now.length);
+                for (int at = 0; at < now.length; at += SECTOR) {
+                    if (random.nextDouble() < loss) {
+                        System.arraycopy(padded, at, now, at, SECTOR);
+                    }
+                }
+                Files.write(file.getKey(), random.nextInt(5) == 0 ? Arrays.copyOf(now, old.length) : now);
+            }
+            log = restart();
+            List<LogBatch> replayed = replay(log, dropped);
+            if (replayed.size() > kept.size()) {
+                kept.add(torn);
+            } else {
+                lost++;
+            }
+            assertThat(replayed.equals(kept)).as("crash %d", crash).isTrue();
+        }
+        assertThat(lost).isBetween(50, 240);
+    }
+
+    @Test
+    void aFlippedBitBeforeTheLastBatchIsDamage() throws IOException {
+        Random random = new Random(2);
+        List<LogBatch> batches = batches(1, 30, 100_000);
+        started(batches);
+        int used = LogFrame.HEADER_BYTES + batches.getFirst().getSerializedSize();
+        for (Path file : Disk.list(path)) {
+            for (long offset = 0; ; offset += LogFrame.span(batches.getFirst().getSerializedSize())) {
+                LogFrame frame;
+                try (SegmentReader reader = new SegmentReader(file, SALT)) {
+                    frame = reader.frameAt(offset);
+                }
+                if (frame == null || frame.sequence() == batches.size()) {
+                    break;
+                }
+                for (int within : List.of(random.nextInt(LogFrame.HEADER_BYTES), random.nextInt(used))) {
+                    int bit = random.nextInt(8);
+                    FaultyDisk.flipBit(file, offset + within, bit);
+                    assertThatThrownBy(() -> replay(restart(), 0)).isInstanceOf(DamagedException.class);
+                    FaultyDisk.flipBit(file, offset + within, bit);
+                }
+            }
+        }
+        assertThat(replay(restart(), 0).equals(batches)).isTrue();
+    }
+
+    @Test
+    void aMissingSegmentIsDamage() throws IOException {
+        started(batches(1, 30, 100_000));
+        Files.delete(path.resolve("1.segment"));
+        assertThatThrownBy(() -> replay(restart(), 0)).isInstanceOf(DamagedException.class);
+    }
+
+    @Test
+    void aFrameInsideAUsersValueIsNotTakenForOne() throws IOException {
+        ByteBuffer forged = ByteBuffer.allocate(LogFrame.BLOCK + 1);
+        LogFrame.encode(batch(99, 10), SALT + 1, forged);
+        // Each copy is a byte further from a block boundary, so one of them lands on it.
+        ByteString copies =
+                ByteString.copyFrom(Collections.nCopies(LogFrame.BLOCK, ByteString.copyFrom(forged.array())));
+        started(List.of(
+                batch(1, 10),
+                LogBatch.newBuilder()
+                        .setSequence(2)
+                        .addRecords(LogRecord.newBuilder()
+                                .setInstalled(Snapshot.newBuilder().setState(copies)))
+                        .build()));
+        FaultyDisk.overwrite(path.resolve("0.segment"), LogFrame.BLOCK, new byte[SECTOR]);
+        assertThat(replay(restart(), 0)).containsExactly(batch(1, 10));
+    }
+}
