@@ -1,5 +1,7 @@
 package io.lhstore.core.runtime;
 
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.wire.Response;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -15,8 +17,6 @@ import java.util.function.LongUnaryOperator;
  * again, as any request may be. So a waiting answer takes no memory, and a value is read twice at most.
  */
 final class AnswerFlow {
-    /** Smaller answers always pass. The limit on requests in progress bounds them. */
-    static final int LARGE_BYTES = 4 << 10;
     /** One destination is given another large answer while it has less than this on its way. */
     static final int WINDOW_BYTES = 2 << 20;
 
@@ -45,6 +45,9 @@ final class AnswerFlow {
     private final LongUnaryOperator queuedFor;
     private final LongSupplier room;
     private final long mostHeld;
+    /** Smaller answers always pass: under 4 KiB, by default. The limit on requests in progress bounds them. */
+    private final long largeBytes;
+
     private final Long2ObjectLinkedOpenHashMap<Line> lines = new Long2ObjectLinkedOpenHashMap<>();
     private long promisedBytes;
     private int heldCount;
@@ -53,17 +56,18 @@ final class AnswerFlow {
      * @param queuedFor the bytes that the network holds for a destination
      * @param room how many more it can take for all of them
      */
-    AnswerFlow(LongUnaryOperator queuedFor, LongSupplier room, long mostHeld) {
+    AnswerFlow(LongUnaryOperator queuedFor, LongSupplier room, Settings settings) {
         this.queuedFor = queuedFor;
         this.room = room;
-        this.mostHeld = mostHeld;
+        mostHeld = settings.get(Setting.REQUEST_LIMIT);
+        largeBytes = Math.max(16, settings.get(Setting.BATCH_BYTES) / 256);
     }
 
     Verdict offer(long destination, Response answer, Runnable serveAgain) {
         Line line = lines.get(destination);
         boolean expected = line != null && endReservation(line, answer.getId());
         int bytes = answer.getSerializedSize();
-        if (bytes < LARGE_BYTES) {
+        if (bytes < largeBytes) {
             return Verdict.SEND;
         }
         if (line == null) {

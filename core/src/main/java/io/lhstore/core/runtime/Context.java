@@ -42,7 +42,7 @@ public final class Context {
         random = environment.random();
         clock = new Clock(settings.get(Setting.HEARTBEAT_MILLIS));
         hurry = new Hurry(clock);
-        outbox = new Outbox(environment.network(), layout, counters, settings.get(Setting.REQUEST_LIMIT));
+        outbox = new Outbox(environment.network(), layout, counters, settings);
         disk = new DiskWatch(environment.workers(), clock, settings);
         Environment watched = environment.with(disk);
         log = new SharedLog(watched, settings, clock, counters);

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.lhstore.core.io.Network;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Counters;
+import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Frame;
@@ -46,11 +47,11 @@ public final class Outbox {
     private final Int2ObjectMap<Draft> byNode = new Int2ObjectOpenHashMap<>();
     private final Long2ObjectMap<Draft> byConnection = new Long2ObjectOpenHashMap<>();
 
-    Outbox(Network network, Layout layout, Counters counters, long mostHeld) {
+    Outbox(Network network, Layout layout, Counters counters, Settings settings) {
         this.network = network;
         this.layout = layout;
         this.counters = counters;
-        flow = new AnswerFlow(this::queuedFor, network::room, mostHeld);
+        flow = new AnswerFlow(this::queuedFor, network::room, settings);
     }
 
     public void send(int node, RaftMessage message) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.runtime.AnswerFlow.Verdict;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,7 +18,8 @@ class AnswerFlowTest {
 
     private final long[] queued = new long[20];
     private final List<Response> sent = new ArrayList<>();
-    private final AnswerFlow flow = new AnswerFlow(to -> queued[(int) to], () -> ROOM - total(), 1000);
+    private final AnswerFlow flow = new AnswerFlow(
+            to -> queued[(int) to], () -> ROOM - total(), Settings.DEFAULTS.with(Setting.REQUEST_LIMIT, 1000));
     private int reads;
 
     @Test

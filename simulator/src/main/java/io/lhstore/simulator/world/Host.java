@@ -276,9 +276,10 @@ public final class Host implements Wires.Endpoint {
             return 0;
         }
 
+        /** Now and then there is none, so that large answers are held back and their requests served again. */
         @Override
         public long room() {
-            return Long.MAX_VALUE;
+            return dice.chance(0.05) ? 0 : Long.MAX_VALUE;
         }
 
         @Override
