@@ -64,19 +64,22 @@ final class Recorded {
         return start;
     }
 
+    /** The read comes first, as from a real caller, so that it can use the oracle's preview. */
+    private <T> CompletableFuture<T> afterStart(CompletableFuture<T> read) {
+        return start().thenCompose(started -> read);
+    }
+
     /** The keys that are present. */
     CompletableFuture<Map<String, String>> get(List<String> keys) {
-        return start().thenCompose(
-                        started -> txn.get(keys.stream().map(Recorded::encode).toList()))
-                .thenApply(values -> {
-                    Map<String, String> present = new TreeMap<>();
-                    for (int i = 0; i < keys.size(); i++) {
-                        String key = keys.get(i);
-                        values.get(i).ifPresent(value -> present.put(key, value.toStringUtf8()));
-                        attempt.read(key, present.get(key));
-                    }
-                    return present;
-                });
+        return afterStart(txn.get(keys.stream().map(Recorded::encode).toList())).thenApply(values -> {
+            Map<String, String> present = new TreeMap<>();
+            for (int i = 0; i < keys.size(); i++) {
+                String key = keys.get(i);
+                values.get(i).ifPresent(value -> present.put(key, value.toStringUtf8()));
+                attempt.read(key, present.get(key));
+            }
+            return present;
+        });
     }
 
     CompletableFuture<List<Map.Entry<String, String>>> list(String prefix, int pageSize) {
@@ -97,7 +100,7 @@ final class Recorded {
 
     private CompletableFuture<List<Map.Entry<String, String>>> pages(
             ByteString prefix, ByteString from, int pageSize, List<Map.Entry<String, String>> entries) {
-        return start().thenCompose(started -> txn.scan(prefix, from, pageSize)).thenCompose(page -> {
+        return afterStart(txn.scan(prefix, from, pageSize)).thenCompose(page -> {
             for (Response.Entry entry : page.entries()) {
                 entries.add(Map.entry(
                         FrameText.key(entry.getKey()), entry.getValue().toStringUtf8()));

@@ -128,6 +128,7 @@ record Scenario(
         settings = sometimes(dice, settings, Setting.TURN_MILLIS, 10, 200);
         settings = sometimes(dice, settings, Setting.WAIT_MILLIS, 300, 1000);
         settings = sometimes(dice, settings, Setting.CEILING_MILLIS, 100, 3000);
+        settings = sometimes(dice, settings, Setting.LEASE_MILLIS, 50, 3000);
         settings = sometimes(dice, settings, Setting.SNAPSHOT_LIMIT_MILLIS, 2000, 10_000);
         settings = sometimes(dice, settings, Setting.TAIL_BYTES, 1, 20_000);
         settings = sometimes(dice, settings, Setting.TAIL_DISK_BYTES, 1, 100_000);

@@ -39,25 +39,28 @@ class HotRowsTest extends Script {
     }
 
     @Test
-    void aSpareTimestampGoesOnlyToAWaiterThatCameBeforeTheLockAndOnlyOnce() {
+    void aSpareTimestampGoesOnlyToAWaiterThatCameBeforeTheGrantAndOnlyOnce() {
         start(3, 1);
-        assertThat(handOver(A, true)).isEqualTo(List.of(true, false));
-        assertThat(handOver(B, false)).isEqualTo(List.of(false, false));
+        assertThat(handOver(A, true, 0)).isEqualTo(List.of(true, false));
+        assertThat(handOver(B, false, 0)).isEqualTo(List.of(false, false));
+        assertThat(handOver("c/", true, 2)).as("with another grant").isEqualTo(List.of(false, false));
     }
 
     /** Whether each of two waiters was given a start, as the holder commits and the first of them releases. */
-    private List<Boolean> handOver(String key, boolean queueBeforeLock) {
+    private List<Boolean> handOver(String key, boolean queueBeforeGrant, long grantError) {
         long start = timestamp();
-        send(turn(key, start, false));
-        if (!queueBeforeLock) {
-            send(lockWithTurn(key, start));
+        send(turn(key, start - 1, false));
+        CompletableFuture<Response> holder = ask(leader(0), turn(key, start, false));
+        if (!queueBeforeGrant) {
+            send(turn(key, start - 1, true));
         }
         CompletableFuture<Response> first = ask(leader(0), turn(key, start + 1, false));
         CompletableFuture<Response> second = ask(leader(0), turn(key, start + 2, false));
-        world.run(5 * MILLI);
+        send(turn(key, start - 1, true));
+        long grant = await(holder).getGrant();
         send(lockWithTurn(key, start));
         Request.Builder commit = commit(key, start, timestamp());
-        commit.getCommitBuilder().setSpare(timestamp());
+        commit.getCommitBuilder().setSpare(timestamp()).setGrant(grant + grantError);
         send(commit);
         boolean firstGotOne = await(first).getTimestamp() != 0;
         send(commit);

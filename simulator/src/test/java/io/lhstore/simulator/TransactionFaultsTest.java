@@ -223,17 +223,21 @@ class TransactionFaultsTest extends Script {
         settings = settings.with(Setting.WAIT_MILLIS, 60_000).with(Setting.DISK_STALL_MILLIS, 60_000);
         start(3, 2);
         put(PRIMARY, "old");
-        long snapshot = timestamp();
+        List<Long> snapshots = Stream.generate(this::timestamp).limit(20).toList();
         long overwritten = await(write(someone, "new", PRIMARY));
         Host leader = leader(0);
         leader.hang(List.of(Lane.READ));
-        CompletableFuture<Response> answer = ask(leader, getAt(PRIMARY, snapshot));
+        List<CompletableFuture<Response>> answers = new ArrayList<>();
+        snapshots.forEach(snapshot -> answers.add(ask(leader, getAt(PRIMARY, snapshot))));
+        world.run(10 * MILLI);
+        // Some needed no reading thread.
+        answers.removeIf(CompletableFuture::isDone);
         until("the safe point passes", () -> cluster.layout.safePoint() > overwritten);
         seconds(2);
-        assertThat(answer).isNotDone();
+        assertThat(answers).isNotEmpty().noneMatch(CompletableFuture::isDone);
         leader.hang(List.of());
 
-        assertThat(await(answer).getCode()).isEqualTo(Code.TOO_OLD);
+        assertThat(answers).allMatch(answer -> await(answer).getCode() == Code.TOO_OLD);
     }
 
     private CompletableFuture<Long> transact(Client client, Program program) {

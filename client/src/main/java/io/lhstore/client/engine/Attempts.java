@@ -59,7 +59,7 @@ final class Attempts {
                 next.startAt(start);
             }
             // Others are waiting, so a missing start is fetched while the caller's thread wakes up.
-            var unused = next.start();
+            var unused = next.startToRead(engine.deadline());
             return next;
         });
     }

@@ -151,6 +151,7 @@ final class Calls {
 
     private void answer(Call call, Peer peer, int node, Response response) {
         switch (response.getCode()) {
+            case PREVIEW -> call.answered.accept(response);
             case OK, CONFLICT, ROLLED_BACK, UNDECIDED, TOO_OLD -> {
                 cancel(call);
                 backoff.answered();

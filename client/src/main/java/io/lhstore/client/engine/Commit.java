@@ -20,8 +20,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Percolator's two phases for one attempt: lock every key, take the commit timestamp, decide at the primary, and then
- * tell the secondaries. Once the primary's commit has been sent, only the primary may say that it failed.
+ * Percolator's two phases for one attempt: lock every key while taking the commit timestamp, decide at the primary, and
+ * then tell the secondaries. Once the primary's commit has been sent, only the primary may say that it failed.
  */
 final class Commit {
     /** More secondaries than this are sent through a window, with answers, so that they can't flood a node. */
@@ -54,6 +54,9 @@ final class Commit {
     private final CompletableFuture<Long> result = new CompletableFuture<>();
     private long deadline;
     private int refused = -1;
+
+    /** No key that is locked so far was read at a higher snapshot. */
+    private long highestRead;
 
     Commit(Engine engine, long start, Writes writes, Turns turns, long deadline, Mishap mishap) {
         this.engine = engine;
@@ -113,6 +116,7 @@ final class Commit {
         int keys = death == CommitStage.SOME_LOCKS ? Math.max(1, writes.size() / 2) : writes.size();
         Batch prewrites = new Batch(engine.calls, keys, deadline, this::prewrite, this::judgePrewrite);
         engine.renewals.start(this);
+        CompletableFuture<Request.Commit.Builder> early = engine.featureLevel() >= 2 ? askOracle() : null;
         prewrites.run().whenComplete((locked, failure) -> {
             turns.hurryIfHeld();
             if (failure != null) {
@@ -121,6 +125,8 @@ final class Commit {
                 succeed(0);
             } else if (mishap.stall() != null) {
                 mishap.stall().get().thenAccept(this::resume);
+            } else if (early != null) {
+                early.whenComplete(this::decideIfHighEnough);
             } else {
                 takeTimestamp();
             }
@@ -146,7 +152,12 @@ final class Commit {
 
     private @Nullable StoreException judgePrewrite(int index, Response response) {
         return switch (response.getCode()) {
-            case OK -> null;
+            case OK -> {
+                // A leader that can't tell says nothing.
+                highestRead =
+                        Math.max(highestRead, response.getTimestamp() == 0 ? Long.MAX_VALUE : response.getTimestamp());
+                yield null;
+            }
             case CONFLICT, ROLLED_BACK -> {
                 refused = index;
                 yield conflictOn(key(index));
@@ -159,17 +170,33 @@ final class Commit {
         return new ConflictException("conflict with another transaction on " + Key.decode(key));
     }
 
-    /** The holder of a turn takes a second one, which the primary's leader hands to the next holder as its start. */
+    /** A timestamp that was asked for before the keys were locked may be below a read that found no lock. */
+    private void decideIfHighEnough(Request.Commit.Builder early, @Nullable Throwable failure) {
+        if (failure != null || early.getCommit() > highestRead) {
+            decide(early, failure);
+        } else {
+            takeTimestamp();
+        }
+    }
+
+    /** With every key locked, any new timestamp will do. */
     @SuppressWarnings("FutureReturnValueIgnored")
     private void takeTimestamp() {
+        askOracle().whenComplete(this::decide);
+    }
+
+    /** The holder of a turn takes a second one, which the primary's leader hands to the next holder as its start. */
+    private CompletableFuture<Request.Commit.Builder> askOracle() {
         CompletableFuture<Request.Commit.Builder> commit =
                 engine.oracle.timestamp(deadline).thenApply(Request.Commit.newBuilder()::setCommit);
-        if (turns.ticketFor(key(0)) != 0) {
-            commit = commit.thenCombine(
-                    engine.oracle.timestamp(deadline),
-                    (decision, spare) -> spare > decision.getCommit() ? decision.setSpare(spare) : decision);
+        long grant = turns.grantFor(key(0));
+        if (grant == 0) {
+            return commit;
         }
-        commit.whenComplete(this::decide);
+        return commit.thenCombine(
+                engine.oracle.timestamp(deadline),
+                (decision, spare) ->
+                        spare > decision.getCommit() ? decision.setSpare(spare).setGrant(grant) : decision);
     }
 
     private void decide(Request.Commit.Builder decision, @Nullable Throwable failure) {

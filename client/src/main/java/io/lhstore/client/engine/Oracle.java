@@ -21,7 +21,8 @@ final class Oracle {
     private static final int CHECK_MILLIS = 100;
     private static final int REPORT_MILLIS = Limits.SNAPSHOT_HOLD_MILLIS / 5;
 
-    private record Waiter(CompletableFuture<Long> timestamp, long deadline) {}
+    private record Waiter(
+            CompletableFuture<Long> timestamp, @Nullable CompletableFuture<Long> preview, long deadline) {}
 
     private final Timers timers;
     private final Calls calls;
@@ -43,7 +44,12 @@ final class Oracle {
     }
 
     CompletableFuture<Long> timestamp(long deadline) {
-        Waiter waiter = new Waiter(new CompletableFuture<>(), deadline);
+        return timestamp(null, deadline);
+    }
+
+    /** The preview may come a round trip sooner, or never. It means nothing unless the result turns out equal to it. */
+    CompletableFuture<Long> timestamp(@Nullable CompletableFuture<Long> preview, long deadline) {
+        Waiter waiter = new Waiter(new CompletableFuture<>(), preview, deadline);
         waiting.add(waiter);
         checker.wake();
         return waiter.timestamp;
@@ -70,20 +76,28 @@ final class Oracle {
 
     private void send(List<Waiter> batch) {
         long deadline = Long.MIN_VALUE;
+        boolean preview = false;
         for (Waiter waiter : batch) {
             deadline = Math.max(deadline, waiter.deadline);
+            preview |= waiter.preview != null;
         }
         reported = oldestOpen;
         reportedAt = timers.now();
         Request.Builder request = Request.newBuilder()
-                .setTimestamps(
-                        Request.Timestamps.newBuilder().setCount(batch.size()).setOldestOpen(oldestOpen));
+                .setTimestamps(Request.Timestamps.newBuilder()
+                        .setCount(batch.size())
+                        .setOldestOpen(oldestOpen)
+                        .setPreview(preview));
         latest = new Call(request, deadline, response -> issue(batch, response), failure -> fail(batch, failure));
         inFlight.put(latest, batch);
         calls.start(latest);
     }
 
     private void issue(List<Waiter> batch, Response response) {
+        if (response.getCode() == Response.Code.PREVIEW) {
+            preview(batch, response.getTimestamp());
+            return;
+        }
         if (response.getCode() != Response.Code.OK) {
             fail(batch, new RefusedException("the oracle answered " + response.getCode()));
             return;
@@ -91,6 +105,15 @@ final class Oracle {
         forget(batch);
         for (int i = 0; i < batch.size(); i++) {
             batch.get(i).timestamp.complete(response.getTimestamp() + i);
+        }
+    }
+
+    private static void preview(List<Waiter> batch, long first) {
+        for (int i = 0; i < batch.size(); i++) {
+            CompletableFuture<Long> preview = batch.get(i).preview;
+            if (preview != null) {
+                preview.complete(first + i);
+            }
         }
     }
 
@@ -111,7 +134,7 @@ final class Oracle {
         // A snapshot that is gone by the next check needs no report of its own.
         boolean lasting = oldestOpen != 0 && oldestOpen == before;
         if (lasting && waiting.isEmpty() && (oldestOpen != reported || timers.now() - reportedAt >= REPORT_MILLIS)) {
-            waiting.add(new Waiter(new CompletableFuture<>(), timers.now() + REPORT_MILLIS));
+            waiting.add(new Waiter(new CompletableFuture<>(), null, timers.now() + REPORT_MILLIS));
         }
         return !open.isEmpty() || !waiting.isEmpty() || !inFlight.isEmpty();
     }

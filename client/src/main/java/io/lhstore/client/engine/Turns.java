@@ -4,8 +4,9 @@ import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +24,9 @@ final class Turns {
 
     private final Engine engine;
     private final NavigableSet<ByteString> wanted = new TreeSet<>(Keys.ORDER);
-    private final List<ByteString> held = new ArrayList<>();
+
+    /** With the grant of each. */
+    private final Map<ByteString, Long> held = new LinkedHashMap<>();
     /** The start of the first attempt: the oldest goes first, so nobody starves. */
     private long ticket;
 
@@ -46,7 +49,12 @@ final class Turns {
 
     /** What a prewrite of this key shows. */
     long ticketFor(ByteString key) {
-        return held.contains(key) ? ticket : 0;
+        return held.containsKey(key) ? ticket : 0;
+    }
+
+    /** How the key's leader names this turn, or 0. */
+    long grantFor(ByteString key) {
+        return held.getOrDefault(key, 0L);
     }
 
     /** Gives the start timestamp that came with the last turn, or 0. One from an earlier turn would be too old. */
@@ -57,7 +65,7 @@ final class Turns {
             all = all.thenCompose(previous -> engine.call(request(key, false), deadline))
                     .thenApply(granted -> {
                         engine.tally.turns++;
-                        held.add(key);
+                        held.put(key, granted.getGrant());
                         hurryIfHeld();
                         return granted.getCode() == Response.Code.OK ? granted.getTimestamp() : 0;
                     });
@@ -68,7 +76,7 @@ final class Turns {
     /** Gives up the keys that this attempt turns out not to write. */
     void keepOnly(Writes writes) {
         wanted.removeIf(key -> !writes.view().containsKey(key));
-        for (ByteString key : List.copyOf(held)) {
+        for (ByteString key : List.copyOf(held.keySet())) {
             if (!wanted.contains(key)) {
                 held.remove(key);
                 release(key);
@@ -83,7 +91,7 @@ final class Turns {
     }
 
     void releaseAll() {
-        held.forEach(this::release);
+        held.keySet().forEach(this::release);
         held.clear();
     }
 

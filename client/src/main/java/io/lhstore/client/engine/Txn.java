@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ public final class Txn {
     private final Set<ByteString> contended = new LinkedHashSet<>();
 
     private @Nullable CompletableFuture<Long> start;
+    private @Nullable CompletableFuture<Long> preview;
     private @Nullable Commit commit;
     private boolean committing;
     private boolean closed;
@@ -51,11 +53,19 @@ public final class Txn {
         turns.hurryIfHeld();
         if (start == null) {
             CompletableFuture<Long> timestamp = attempts == null
-                    ? engine.oracle.timestamp(deadline)
-                    : attempts.admit(deadline).thenCompose(admitted -> engine.oracle.timestamp(deadline));
+                    ? engine.oracle.timestamp(preview, deadline)
+                    : attempts.admit(deadline).thenCompose(admitted -> engine.oracle.timestamp(preview, deadline));
             start = timestamp.thenApply(this::hold);
         }
         return start;
+    }
+
+    /** Like {@link #start}, for a transaction that is about to read. */
+    CompletableFuture<Long> startToRead(long deadline) {
+        if (start == null && engine.featureLevel() >= 2) {
+            preview = new CompletableFuture<>();
+        }
+        return start(deadline);
     }
 
     void startAt(long timestamp) {
@@ -73,6 +83,10 @@ public final class Txn {
     /** The values of these encoded keys, in the same order. */
     public CompletableFuture<List<Optional<ByteString>>> get(List<ByteString> keys) {
         long deadline = engine.deadline();
+        return read(deadline, timestamp -> get(keys, timestamp, deadline));
+    }
+
+    private CompletableFuture<List<Optional<ByteString>>> get(List<ByteString> keys, long timestamp, long deadline) {
         List<Optional<ByteString>> values = new ArrayList<>(Collections.nCopies(keys.size(), Optional.empty()));
         Batch.Judge judge = (index, response) -> {
             if (response.hasValue()) {
@@ -83,16 +97,10 @@ public final class Txn {
             }
             return readFailure(response);
         };
-        return read(
-                        deadline,
-                        timestamp -> new Batch(
-                                        engine.calls,
-                                        keys.size(),
-                                        deadline,
-                                        i -> Engine.request(keys.get(i), timestamp)
-                                                .setGet(Request.Get.getDefaultInstance()),
-                                        judge)
-                                .run())
+        IntFunction<Request.Builder> requests =
+                i -> Engine.request(keys.get(i), timestamp).setGet(Request.Get.getDefaultInstance());
+        return new Batch(engine.calls, keys.size(), deadline, requests, judge)
+                .run()
                 .thenApply(done -> values);
     }
 
@@ -115,13 +123,24 @@ public final class Txn {
     /** A rerunnable transaction is admitted as a whole. Any other read waits for a place of its own. */
     private <T> CompletableFuture<T> read(long deadline, Function<Long, CompletableFuture<T>> atStart) {
         if (attempts != null) {
-            return start(deadline).thenCompose(atStart);
+            return readAtStart(deadline, atStart);
         }
         return engine.readAdmission
                 .enter(deadline)
-                .thenCompose(admitted -> start(deadline)
-                        .thenCompose(atStart)
-                        .whenComplete((result, failure) -> engine.readAdmission.leave()));
+                .thenCompose(admitted ->
+                        readAtStart(deadline, atStart).whenComplete((result, failure) -> engine.readAdmission.leave()));
+    }
+
+    /** Reads at the preview while the oracle confirms it. Nothing is seen of that unless it does become the start. */
+    private <T> CompletableFuture<T> readAtStart(long deadline, Function<Long, CompletableFuture<T>> atStart) {
+        CompletableFuture<Long> confirmed = startToRead(deadline);
+        CompletableFuture<Long> guess = preview;
+        if (guess == null || confirmed.isDone()) {
+            return confirmed.thenCompose(atStart);
+        }
+        CompletableFuture<T> early = guess.thenCompose(atStart);
+        return confirmed.thenCompose(
+                timestamp -> timestamp.equals(guess.getNow(0L)) ? early : atStart.apply(timestamp));
     }
 
     private @Nullable StoreException readFailure(Response response) {

@@ -59,7 +59,9 @@ class RerunTest {
     @Test
     void aHolderStartsAtTheTimestampThatCameWithItsTurnAndPassesOneOn() {
         CompletableFuture<Txn> next = meetOn("hot");
-        script.answer(script.expectOne("1 turn hot"), Response.newBuilder().setTimestamp(77));
+        script.answer(
+                script.expectOne("1 turn hot"),
+                Response.newBuilder().setTimestamp(77).setGrant(7));
         next.join().commit(writes("hot"));
         Sent prewrite = script.expectOne("1 prewrite hot");
         assertThat(prewrite.request().getTimestamp()).isEqualTo(77);

@@ -37,6 +37,7 @@ public final class Bucket implements Machine {
     private long clean;
     private long newest;
     private long lockBytes;
+    private long leaseSpan;
 
     public Bucket(int number, BucketState image, SharedRows rows, BiFunction<Bucket, Tenure, Service> services) {
         this.number = number;
@@ -45,6 +46,7 @@ public final class Bucket implements Machine {
         level = image.getLevel();
         fence = image.getFence();
         newest = image.getNewest();
+        leaseSpan = image.getLeaseSpan();
         splits = new ArrayList<>(image.getSplitsList());
         image.getLocksList().forEach(this::lock);
     }
@@ -92,6 +94,11 @@ public final class Bucket implements Machine {
         return clean;
     }
 
+    /** No leader so far may answer reads further than this above a timestamp that was issued before it was deposed. */
+    public long leaseSpan() {
+        return leaseSpan;
+    }
+
     /** No version or rollback marker is newer than this. */
     public long newest() {
         return newest;
@@ -115,6 +122,7 @@ public final class Bucket implements Machine {
                 case COMMIT -> commit(command);
                 case ROLLBACK -> rollBack(command);
                 case FENCE -> fence = Math.max(fence, command.getStart());
+                case LEASE -> leaseSpan = command.getStart();
                 case SPLIT -> split(replica);
                 case UNRECOGNIZED -> throw new IllegalStateException("a command from a newer version");
             }
@@ -169,7 +177,11 @@ public final class Bucket implements Machine {
     }
 
     private BucketState.Builder image() {
-        return BucketState.newBuilder().setLevel(level).setFence(fence).setNewest(newest);
+        return BucketState.newBuilder()
+                .setLevel(level)
+                .setFence(fence)
+                .setNewest(newest)
+                .setLeaseSpan(leaseSpan);
     }
 
     public static int bytesOf(Command lock) {

@@ -5,6 +5,7 @@ import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.control.ControlGroup;
 import io.lhstore.core.io.Environment;
 import io.lhstore.core.oracle.Oracle;
+import io.lhstore.core.oracle.OracleWatch;
 import io.lhstore.core.replica.Machine;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
@@ -15,8 +16,7 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Messages;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
-import io.lhstore.core.txn.BucketService;
-import io.lhstore.core.txn.RecentWrites;
+import io.lhstore.core.txn.BucketServices;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Node {
     private final Context context;
-    private final RecentWrites recentWrites;
+    private final OracleWatch oracleWatch;
+    private final BucketServices bucketServices;
     private final Replicas replicas;
     private final Admission admission;
     private final Router router;
@@ -58,7 +59,8 @@ public final class Node {
      */
     public Node(Member self, List<String> seeds, Settings settings, Environment environment) {
         context = new Context(settings, environment);
-        recentWrites = new RecentWrites(settings.getInt(Setting.RECENT_WRITE_SLOTS));
+        oracleWatch = new OracleWatch(context);
+        bucketServices = new BucketServices(context, oracleWatch);
         replicas = new Replicas(context, this::load);
         admission = new Admission(context);
         compatibility = new Compatibility(context, self);
@@ -102,6 +104,7 @@ public final class Node {
         membership.tick();
         if (membership.isMember()) {
             replicas.tick();
+            oracleWatch.tick();
             router.tick();
             reporter.tick();
             upkeep.tick();
@@ -115,6 +118,7 @@ public final class Node {
             context.log.runReadyActions();
             router.flush();
             replicas.flush();
+            oracleWatch.flush();
             context.rows.flush();
         } while (context.log.hasReadyActions() || router.hasWork() || replicas.hasWork());
         if (membership.isMember()) {
@@ -241,11 +245,7 @@ public final class Node {
             case Groups.CONTROL -> new ControlGroup(state);
             case Groups.ORACLE -> new Oracle(state);
             default ->
-                new Bucket(
-                        group,
-                        Messages.parse(BucketState.parser(), state),
-                        context.rows,
-                        (bucket, tenure) -> new BucketService(bucket, tenure, recentWrites));
+                new Bucket(group, Messages.parse(BucketState.parser(), state), context.rows, bucketServices::open);
         };
     }
 

@@ -18,6 +18,9 @@ import java.util.Queue;
 /**
  * Issues timestamps for one tenure. It starts at the ceiling that it inherits, so it can issue nothing until a ceiling
  * of its own is applied, and nothing that an earlier tenure could have.
+ *
+ * <p>A call's timestamps are set aside when it arrives, and count only after a confirmation round: a deposed leader's
+ * would be too low. A reader may be told of them before that, so that its first read and the round overlap.
  */
 public final class OracleService implements Service {
     /** A clock beyond this is broken, and following it would use up the timestamps. */
@@ -32,10 +35,11 @@ public final class OracleService implements Service {
     /** By then, clients have repeated what they told the last leader of their snapshots. */
     private final long informedAt;
 
-    private final Queue<Call> confirmed = new ArrayDeque<>();
+    private final Queue<Call> waiting = new ArrayDeque<>();
     private long next;
     private long proposedCeiling;
     private long tickedAt;
+    private long stepsLeft;
 
     /** The oldest snapshots reported open in this period, and in the one before. */
     private long held = Long.MAX_VALUE;
@@ -49,6 +53,7 @@ public final class OracleService implements Service {
         context = tenure.context();
         lead = Timestamps.ofMillis(context.settings.get(Setting.CEILING_MILLIS));
         holdPeriod = new Period(context.clock, Limits.SNAPSHOT_HOLD_MILLIS);
+        stepsLeft = lead;
         skips = new Skips(oracle.skips());
         if (oracle.ceiling() > lead) {
             // The last leader may have used none of what it had reserved.
@@ -80,16 +85,27 @@ public final class OracleService implements Service {
         if (open > 0) {
             held = Math.min(held, open);
         }
-        tenure.confirm(() -> {
-            confirmed.add(call);
-            issue();
-        });
+        stepPast(call.request().getTimestamps().getAbove());
+        waiting.add(call);
+        issue();
+    }
+
+    /** Ends a lease early for a bucket's new leader. That puts timestamps ahead of the time, so the steps are limited. */
+    private void stepPast(long floor) {
+        long step = floor + 1 - next;
+        if (step > 0 && step <= stepsLeft) {
+            context.count(Counter.ORACLE_STEPS);
+            stepsLeft -= step;
+            next += step;
+        }
     }
 
     @Override
     public void tick() {
         // Ahead of the wall clock, time goes on a little slowly: retention still passes, and the two meet again.
-        next += Timestamps.ofMillis(context.now() - tickedAt) / 8 * 7;
+        long eighth = Timestamps.ofMillis(context.now() - tickedAt) / 8;
+        next += 7 * eighth;
+        stepsLeft = Math.min(lead, stepsLeft + eighth);
         if (context.clock.wall() < YEAR_2100_MILLIS) {
             advanceTo(Timestamps.ofMillis(context.clock.wall()));
         }
@@ -98,7 +114,7 @@ public final class OracleService implements Service {
             heldBefore = held;
             held = Long.MAX_VALUE;
         }
-        confirmed.removeIf(Call::isAnswered);
+        waiting.removeIf(Call::isAnswered);
         issue();
     }
 
@@ -110,17 +126,16 @@ public final class OracleService implements Service {
     }
 
     private void issue() {
-        while (!confirmed.isEmpty()) {
-            Request request = confirmed.element().request();
+        while (!waiting.isEmpty()) {
+            Request request = waiting.element().request();
             int count = Math.max(1, request.getTimestamps().getCount());
             advanceTo(request.getAdmin().getAdvanceOracle() + 1);
             if (next + count > oracle.ceiling()) {
                 break;
             }
             context.counters.add(Counter.TIMESTAMPS, count);
-            long first = next;
+            answer(waiting.remove(), next);
             next += count;
-            confirmed.remove().reply(Response.newBuilder().setTimestamp(first));
         }
         if (next + lead / 2 > proposedCeiling) {
             proposedCeiling = next + lead;
@@ -130,5 +145,12 @@ public final class OracleService implements Service {
                     .build();
             tenure.propose(ceiling.toByteString(), this::issue);
         }
+    }
+
+    private void answer(Call call, long first) {
+        if (call.request().getTimestamps().getPreview()) {
+            call.reply(Response.newBuilder().setCode(Response.Code.PREVIEW).setTimestamp(first));
+        }
+        tenure.confirm(() -> call.reply(Response.newBuilder().setTimestamp(first)));
     }
 }

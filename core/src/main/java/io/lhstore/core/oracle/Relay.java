@@ -20,6 +20,7 @@ public final class Relay {
     private int count;
     private int inFlight;
     private long oldestOpen;
+    private boolean preview;
 
     public Relay(Context context) {
         this.context = context;
@@ -32,6 +33,7 @@ public final class Relay {
         }
         calls.add(call);
         count += count(call);
+        preview |= wantsPreview(call);
         long open = call.request().getTimestamps().getOldestOpen();
         if (open > 0 && (oldestOpen == 0 || open < oldestOpen)) {
             oldestOpen = open;
@@ -56,24 +58,34 @@ public final class Relay {
         inFlight++;
         List<Call> batch = calls;
         Request combined = Request.newBuilder()
-                .setTimestamps(Request.Timestamps.newBuilder().setCount(count).setOldestOpen(oldestOpen))
+                .setTimestamps(Request.Timestamps.newBuilder()
+                        .setCount(count)
+                        .setOldestOpen(oldestOpen)
+                        .setPreview(preview))
                 .build();
         context.questions.add(new Context.Question(combined, answer -> {
-            inFlight--;
+            inFlight -= answer.getCode() == Response.Code.PREVIEW ? 0 : 1;
             share(batch, answer.build());
         }));
         calls = new ArrayList<>();
         count = 0;
         oldestOpen = 0;
+        preview = false;
     }
 
     private static void share(List<Call> batch, Response answer) {
         long next = answer.getTimestamp();
         for (Call call : batch) {
-            Response.Builder part = answer.toBuilder().clearForwards();
-            call.reply(answer.getCode() == Response.Code.OK ? part.setTimestamp(next) : part);
+            if (answer.getCode() != Response.Code.PREVIEW || wantsPreview(call)) {
+                Response.Builder part = answer.toBuilder().clearForwards();
+                call.reply(answer.getTimestamp() == 0 ? part : part.setTimestamp(next));
+            }
             next += count(call);
         }
+    }
+
+    private static boolean wantsPreview(Call call) {
+        return call.request().getTimestamps().getPreview();
     }
 
     private static int count(Call call) {

@@ -263,7 +263,10 @@ public final class Replica {
         if (leader != null && service != null) {
             leader.nudgeRound();
             service.tick();
-            service.flush(true);
+            if (heartbeat) {
+                service.beat();
+            }
+            service.flush(heartbeat);
         }
         if (heartbeat) {
             raft.tick();
@@ -331,6 +334,7 @@ public final class Replica {
     /** Stops serving until all that was proposed is applied. Calls wait meanwhile. */
     void pause() {
         if (service != null) {
+            service.surrender();
             service.flush(true);
         }
         endTenure();

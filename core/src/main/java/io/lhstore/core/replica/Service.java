@@ -11,6 +11,12 @@ public interface Service {
 
     void tick();
 
+    /** The group's heartbeat is about to go out, so what is sent now costs no frame. */
+    default void beat() {}
+
+    /** The tenure ends in this step, for a split or a hand-over. */
+    default void surrender() {}
+
     /** Proposes what has gathered. With {@code all}, also what could have waited. */
     default void flush(boolean all) {}
 

@@ -36,12 +36,21 @@ public final class Tenure {
         return context;
     }
 
+    public boolean isOver() {
+        return over;
+    }
+
     public long applied() {
         return replica.raft().applied();
     }
 
     public List<Integer> voters() {
         return replica.raft().configuration().getVotersList();
+    }
+
+    /** Whether the group can commit without the replicas whose disks are full. */
+    public boolean hasRoom() {
+        return leader.hasRoom();
     }
 
     /** Whether that replica answers, and is being sent the newest entries. */

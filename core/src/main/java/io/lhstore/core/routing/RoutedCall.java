@@ -60,7 +60,12 @@ final class RoutedCall implements Call {
 
     @Override
     public void reply(Response.Builder response) {
-        if (!answered) {
+        if (answered) {
+            return;
+        }
+        if (response.getCode() == Response.Code.PREVIEW) {
+            answer.accept(response.setId(request.getId()));
+        } else {
             answered = true;
             router.finish(this, response);
         }

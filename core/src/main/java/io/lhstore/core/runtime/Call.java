@@ -9,6 +9,7 @@ public interface Call {
 
     boolean isAnswered();
 
+    /** A preview is passed on, and leaves the call unanswered. */
     void reply(Response.Builder response);
 
     default void reply(Response.Code code) {

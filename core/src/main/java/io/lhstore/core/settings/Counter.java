@@ -4,6 +4,12 @@ package io.lhstore.core.settings;
 public enum Counter {
     READS,
     SCANS,
+    /** Reads and scans that needed no confirmation round. */
+    LEASED_READS,
+    /** Prewrites that waited for an earlier leader's lease to end. */
+    LEASE_WAITS,
+    /** Times that the oracle stepped ahead to end such a lease. */
+    ORACLE_STEPS,
     PREWRITES,
     /** Primary commits: one for each transaction. */
     COMMITS,

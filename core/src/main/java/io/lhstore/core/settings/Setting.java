@@ -18,6 +18,8 @@ public enum Setting {
     TURN_MILLIS(1000),
     /** A request that has waited this long is sent back for a retry. */
     WAIT_MILLIS(1000),
+    /** How far above an issued timestamp a leader answers reads with no round. Of use only above two heartbeats. */
+    LEASE_MILLIS(300),
     /** How far ahead of use the oracle commits its ceiling. */
     CEILING_MILLIS(3000),
     /** Open snapshots hold the safe point back at most this long. */
@@ -41,7 +43,7 @@ public enum Setting {
     LOCK_BYTES(512L << 20),
     /** With less free space, prewrites and snapshots are refused, so that commits and clean-up can go on. */
     DISK_RESERVE_BYTES(1L << 30),
-    /** The size of the table of recent writes that answers conflict checks. A power of two. */
+    /** The size of the table of recent writes that answers conflict checks, and that of reads. A power of two. */
     RECENT_WRITE_SLOTS(1 << 18),
     /** A node that has not reported for this long is down: routed around, and not waited for. */
     DOWN_MILLIS(3000),

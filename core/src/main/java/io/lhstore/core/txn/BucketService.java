@@ -19,6 +19,7 @@ public final class BucketService implements Service {
     private final int number;
     private final Context context;
     private final Cells cells;
+    private final Lease lease;
     private final Gets gets;
     private final Scans scans;
     private final Prewrites prewrites;
@@ -26,13 +27,15 @@ public final class BucketService implements Service {
     private final Resolver resolver;
     private final Period sweep;
 
-    public BucketService(Bucket bucket, Tenure tenure, RecentWrites recentWrites) {
+    BucketService(Bucket bucket, Tenure tenure, BucketServices shared) {
         number = bucket.number();
         context = tenure.context();
-        cells = new Cells(bucket, tenure, recentWrites);
-        gets = new Gets(tenure, cells);
-        scans = new Scans(tenure, cells, bucket.range());
-        prewrites = new Prewrites(tenure, cells);
+        cells = new Cells(bucket, tenure, shared.writes);
+        lease = new Lease(bucket, tenure, cells.proposals, shared.oracle);
+        ReadMarks marks = new ReadMarks(shared.reads, lease);
+        gets = new Gets(tenure, cells, lease, marks);
+        scans = new Scans(tenure, cells, lease, marks, bucket.range());
+        prewrites = new Prewrites(tenure, cells, lease, marks);
         primaries = new Primaries(tenure, cells);
         resolver = new Resolver(tenure, cells);
         sweep = context.every(Setting.LOCK_PATIENCE_MILLIS);
@@ -79,7 +82,19 @@ public final class BucketService implements Service {
     }
 
     @Override
+    public void beat() {
+        lease.beat();
+    }
+
+    @Override
+    public void surrender() {
+        lease.surrender();
+    }
+
+    @Override
     public void split() {
+        // First, so that the child inherits no lease.
+        surrender();
         cells.proposals.add(Command.newBuilder().setKind(Command.Kind.SPLIT).build(), null);
     }
 

@@ -30,7 +30,7 @@ final class Cells {
     private final Bucket bucket;
     private final Tenure tenure;
     private final Context context;
-    private final RecentWrites recentWrites;
+    private final KeyBounds recentWrites;
     private final Map<ByteString, Cell> byKey = new LinkedHashMap<>();
 
     /** Bounds what earlier tenures wrote, which {@link #recentWrites} may not have seen. */
@@ -39,7 +39,7 @@ final class Cells {
     private long fence;
     private long lastLockNumber;
 
-    Cells(Bucket bucket, Tenure tenure, RecentWrites recentWrites) {
+    Cells(Bucket bucket, Tenure tenure, KeyBounds recentWrites) {
         this.bucket = bucket;
         this.tenure = tenure;
         this.recentWrites = recentWrites;

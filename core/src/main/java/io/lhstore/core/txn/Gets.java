@@ -15,22 +15,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads one key at a snapshot: wait out an older lock, then look in memory and on disk.
  *
- * <p>The search runs while the leadership is being confirmed, and the answer waits for both. A round that begins after
- * the call arrived shows that this replica led when it arrived, so it had by then applied every lock that was
- * acknowledged before the snapshot was taken.
+ * <p>Beyond the {@link Lease}, the search runs while the leadership is being confirmed, and the answer waits for both.
+ * A round that begins after the call arrived shows that this replica led when it arrived, so it had by then applied
+ * every lock that was acknowledged before the snapshot was taken.
  */
 final class Gets {
     private final Tenure tenure;
     private final Context context;
     private final Cells cells;
+    private final Lease lease;
+    private final ReadMarks marks;
     /** A round may hang for a second, and the values that wait for it are on the heap. */
     private final long earlyLimit;
 
     private long earlyBytes;
 
-    Gets(Tenure tenure, Cells cells) {
+    Gets(Tenure tenure, Cells cells, Lease lease, ReadMarks marks) {
         this.tenure = tenure;
         this.cells = cells;
+        this.lease = lease;
+        this.marks = marks;
         context = tenure.context();
         earlyLimit = context.settings.get(Setting.BATCH_BYTES) / 16;
     }
@@ -38,7 +42,12 @@ final class Gets {
     void serve(Call call) {
         context.count(Counter.READS);
         Get get = new Get(call);
-        tenure.confirm(get::confirmed);
+        marks.get(get.key, get.snapshot);
+        if (lease.covers(get.snapshot)) {
+            get.confirmed();
+            return;
+        }
+        lease.confirm(get::confirmed);
         if (earlyBytes < earlyLimit) {
             get.search();
         }
@@ -96,9 +105,8 @@ final class Gets {
             });
         }
 
-        /** Only the reading threads bound the memory of answers that are on their way out. */
         private void readRows() {
-            Rows.Answer answer = confirmed ? null : context.rows.readAtOnce(key, snapshot);
+            Rows.Answer answer = context.rows.readAtOnce(key, snapshot);
             if (answer != null) {
                 found(answer.version() == null ? null : answer.version().value());
                 return;

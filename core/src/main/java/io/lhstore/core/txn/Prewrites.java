@@ -7,6 +7,7 @@ import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
 
 /** Takes locks. A writer never waits for another: it is refused, so there are no deadlocks. */
@@ -14,11 +15,15 @@ final class Prewrites {
     private final Tenure tenure;
     private final Context context;
     private final Cells cells;
+    private final Lease lease;
+    private final ReadMarks marks;
     private final long unappliedLimit;
 
-    Prewrites(Tenure tenure, Cells cells) {
+    Prewrites(Tenure tenure, Cells cells, Lease lease, ReadMarks marks) {
         this.tenure = tenure;
         this.cells = cells;
+        this.lease = lease;
+        this.marks = marks;
         context = tenure.context();
         unappliedLimit = context.settings.get(Setting.BACKLOG_BYTES) / 2;
     }
@@ -40,9 +45,11 @@ final class Prewrites {
             call.reply(Code.OVERLOADED, "the bucket's replicas are not keeping up");
             return false;
         }
-        if (context.peers.anyFull()) {
+        if (context.peers.anyFull() || context.disk.isFull()) {
+            // A deletion may use the reserve, since that is how room is made.
+            boolean needsRoom = call.request().getPrewrite().hasValue() && !tenure.hasRoom();
             for (int voter : tenure.voters()) {
-                if (context.peers.isFull(voter, context.now())) {
+                if (needsRoom && context.fitness.isFull(voter)) {
                     context.count(Counter.DISK_FULL_REFUSALS);
                     call.reply(Code.DISK_FULL, "the disk of node " + voter + " is full: free space or add nodes");
                     return false;
@@ -66,7 +73,7 @@ final class Prewrites {
         Request request = call.request();
         long start = request.getTimestamp();
         if (cell.isLockedBy(start)) {
-            cells.proposals.afterApplied(cell.lockBatch, call, () -> call.reply(Code.OK));
+            acknowledge(call, cell.lockBatch);
         } else if (SafePoint.refuses(call, Math.max(cells.fence(), context.safePoint()), context)) {
             return;
         } else if (conflictsInMemory(cell, request)) {
@@ -82,8 +89,18 @@ final class Prewrites {
                 }
             });
         } else {
-            cells.proposals.afterApplied(cells.lock(cell, lockFor(request)), call, () -> call.reply(Code.OK));
+            acknowledge(call, cells.lock(cell, lockFor(request)));
         }
+    }
+
+    /** An owner that hears OK may ask for a commit timestamp, and use it unchecked. */
+    private void acknowledge(Call call, Batch lockBatch) {
+        lease.afterEarlierLeases(call, () -> cells.proposals.afterApplied(lockBatch, call, () -> locked(call)));
+    }
+
+    private void locked(Call call) {
+        call.reply(
+                Response.newBuilder().setTimestamp(marks.highest(call.request().getKey())));
     }
 
     private static boolean conflictsInMemory(Cell cell, Request request) {

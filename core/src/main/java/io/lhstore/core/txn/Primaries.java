@@ -81,7 +81,7 @@ final class Primaries {
             context.count(Counter.COMMITS);
             context.hurry.committed();
             long commit = request.getCommit().getCommit();
-            Turns.offerSpare(cell, request.getTimestamp(), request.getCommit().getSpare());
+            Turns.offerSpare(cell, request.getCommit());
             tell(call, cells.commit(cell, commit, true), commit);
         } else if (request.getCheck().getAbort() == Request.Check.Abort.ALWAYS) {
             abort(call, cell);

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers a bucket's commands into log entries. A batch that somebody waits for is proposed in this pass of the loop.
- * Any other, such as secondary commits, rides with the next one or goes at the next tick.
+ * Any other, such as secondary commits, rides with the next one or goes with the next heartbeat.
  */
 final class Proposals {
     private static final Commands.Builder SPENT = Commands.newBuilder();

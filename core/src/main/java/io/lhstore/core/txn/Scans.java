@@ -24,11 +24,15 @@ public final class Scans {
     private final Tenure tenure;
     private final Context context;
     private final Cells cells;
+    private final Lease lease;
+    private final ReadMarks marks;
     private final Range range;
 
-    Scans(Tenure tenure, Cells cells, Range range) {
+    Scans(Tenure tenure, Cells cells, Lease lease, ReadMarks marks, Range range) {
         this.tenure = tenure;
         this.cells = cells;
+        this.lease = lease;
+        this.marks = marks;
         this.range = range;
         context = tenure.context();
     }
@@ -56,7 +60,14 @@ public final class Scans {
 
     void serve(Call call) {
         context.count(Counter.SCANS);
-        tenure.confirm(() -> awaitLocks(call, cells.lastLockNumber()));
+        long snapshot = call.request().getTimestamp();
+        marks.scan(call.request().getScan().getPrefix(), snapshot);
+        long lastLock = cells.lastLockNumber();
+        if (lease.covers(snapshot)) {
+            awaitLocks(call, lastLock);
+        } else {
+            lease.confirm(() -> awaitLocks(call, lastLock));
+        }
     }
 
     /**

@@ -4,6 +4,7 @@ import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
 import java.util.ArrayList;
@@ -17,17 +18,18 @@ import java.util.function.Consumer;
  * lose the key, so no round of a hot row is wasted. Turns live in the leader's memory, and no promise rests on them.
  */
 final class Turns {
-    /** @param lockMet the start of the transaction that had the key locked when the call arrived, or 0 */
-    private record Waiter(Call call, long lockMet) {}
+    /** @param grantMet the last grant before the call arrived */
+    private record Waiter(Call call, long grantMet) {}
 
     static final class Queue {
         private final NavigableMap<Long, Waiter> waiting = new TreeMap<>();
         private long holder;
         private long grantedAt;
-        /** Set only while the lock of the transaction that started at {@link #donor} is being committed. */
-        private long spare;
+        /** A random number that names the last grant. */
+        private long grant;
 
-        private long donor;
+        /** Set only while the lock of that grant's holder is being committed. */
+        private long spare;
     }
 
     private static final int LONG_QUEUE = 2;
@@ -61,7 +63,7 @@ final class Turns {
         if (call.request().getTurn().getRelease()) {
             call.reply(Code.OK);
         } else {
-            queue.waiting.put(ticket, new Waiter(call, cell.lock == null ? 0 : cell.lock.getStart()));
+            queue.waiting.put(ticket, new Waiter(call, queue.grant));
             cell.wanted |= cell.lock != null;
         }
         grant(cell, queue);
@@ -89,14 +91,13 @@ final class Turns {
     /**
      * Call just before the lock is committed. The spare timestamp saves the next holder a trip to the oracle.
      *
-     * <p>It was asked for after the lock was acknowledged. So a waiter that came before the lock was taken asked before
-     * the spare was issued, and may start at it. Only the tenure that took the lock and applied it has such waiters,
-     * and it commits the lock once, so no two transactions get the same spare.
+     * <p>It was asked for after the grant that the commit names. So a waiter that came before that grant asked before
+     * the spare was issued, and may start at it. Only this tenure made the grant, and it commits the lock once, so no two
+     * transactions get the same spare.
      */
-    static void offerSpare(Cell cell, long start, long spare) {
-        if (cell.turns != null && cell.lockBatch.applied) {
-            cell.turns.spare = spare;
-            cell.turns.donor = start;
+    static void offerSpare(Cell cell, Request.Commit commit) {
+        if (cell.turns != null && commit.getGrant() != 0 && commit.getGrant() == cell.turns.grant) {
+            cell.turns.spare = commit.getSpare();
         }
     }
 
@@ -138,7 +139,9 @@ final class Turns {
                 if (queue.waiting.size() >= LONG_QUEUE) {
                     context.hurry.queued();
                 }
-                next.call.reply(Response.newBuilder().setTimestamp(next.lockMet == queue.donor ? 0 : queue.spare));
+                long start = next.grantMet == queue.grant ? 0 : queue.spare;
+                queue.grant = context.random.nextLong() | 1;
+                next.call.reply(Response.newBuilder().setTimestamp(start).setGrant(queue.grant));
             }
         }
     }
