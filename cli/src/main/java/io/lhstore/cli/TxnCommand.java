@@ -10,6 +10,7 @@ import io.lhstore.client.Key;
 import io.lhstore.client.LimitExceededException;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
+import io.lhstore.protocol.Limits;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -39,6 +40,9 @@ final class TxnCommand implements Callable<Integer> {
             "get ROW [COLUMN], put ROW [COLUMN] VALUE, delete ROW [COLUMN], list ROW [PREFIX], commit, rollback";
     private static final byte[] EMPTY = new byte[0];
 
+    /** With every byte escaped. */
+    private static final int LONGEST_LINE = 4 * (Limits.ROW_BYTES + Limits.COLUMN_BYTES + Limits.VALUE_BYTES) + 100;
+
     @Mixin
     final ClusterOptions cluster = new ClusterOptions();
 
@@ -58,7 +62,7 @@ final class TxnCommand implements Callable<Integer> {
                     out.write((open == null ? "lhstore> " : "lhstore*> ").getBytes(UTF_8));
                 }
                 out.flush();
-                String line = in.readLine();
+                String line = readLine(in, number);
                 if (line == null) {
                     if (typed) {
                         out.line("");
@@ -81,6 +85,28 @@ final class TxnCommand implements Callable<Integer> {
             }
             return Exit.DONE;
         }
+    }
+
+    private static @Nullable String readLine(BufferedReader in, long number) throws IOException {
+        StringBuilder line = new StringBuilder();
+        for (int c; (c = in.read()) != '\n'; line.append((char) c)) {
+            if (c == '\r') {
+                in.mark(1);
+                if (in.read() != '\n') {
+                    in.reset();
+                }
+                break;
+            }
+            if (c < 0) {
+                return line.isEmpty() ? null : line.toString();
+            }
+            if (line.length() > LONGEST_LINE) {
+                throw new BadInputException(
+                        "line %d is too long: a value has at most %,d bytes; this transaction was rolled back"
+                                .formatted(number, Limits.VALUE_BYTES));
+            }
+        }
+        return line.toString();
     }
 
     private void execute(Store store, String line) throws IOException {

@@ -19,6 +19,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
@@ -35,6 +37,11 @@ import picocli.CommandLine.Option;
         footer = "  lhstore node --data /var/lib/lhstore --listen 10.0.0.1:7400 \\%n"
                 + "    --join 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400 --tls certs/node")
 public final class NodeCommand implements Callable<Integer> {
+    /** Unlike a mistake in the options, this makes a service manager start the node again. */
+    private static final int TRY_AGAIN = 3;
+
+    private static final int NAME_PATIENCE_SECONDS = 30;
+
     @Option(names = "--data", paramLabel = "DIR", description = "The node's own folder. Required.")
     private @Nullable Path data;
 
@@ -47,7 +54,7 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(
             names = "--advertise",
             paramLabel = "HOST:PORT",
-            description = "How others reach this node, and its identity. Default: --listen.")
+            description = "How others reach this node, for as long as it keeps its folder. Default: --listen.")
     private @Nullable String advertise;
 
     @Option(names = "--join", paramLabel = "ADDRESSES", description = "Some nodes of the cluster, with commas.")
@@ -107,6 +114,10 @@ public final class NodeCommand implements Callable<Integer> {
     public Integer call() {
         NodeConfig config;
         try {
+            if (!resolves(Address.parse(listen))) {
+                System.err.println("lhstore: cannot listen on " + listen + ": unknown host");
+                return TRY_AGAIN;
+            }
             config = config();
         } catch (IllegalArgumentException e) {
             return refuse(e);
@@ -123,6 +134,20 @@ public final class NodeCommand implements Callable<Integer> {
         }
         halt(ExitCode.SOFTWARE);
         return ExitCode.SOFTWARE;
+    }
+
+    /** A machine may boot before its name server, or before its own name is entered there. */
+    private static boolean resolves(Address address) {
+        for (int second = 0; address.resolve().isUnresolved(); second++) {
+            if (second == NAME_PATIENCE_SECONDS) {
+                return false;
+            } else if (second == 0) {
+                LoggerFactory.getLogger(NodeCommand.class)
+                        .warn("the name {} is unknown: trying again for {} s", address.host(), NAME_PATIENCE_SECONDS);
+            }
+            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+        }
+        return true;
     }
 
     /** Everything acknowledged is on the disk already, and tidying up could hang on a disk that has failed. */

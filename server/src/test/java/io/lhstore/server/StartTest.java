@@ -126,6 +126,28 @@ class StartTest {
         }
     }
 
+    @Test
+    void aNameThatIsUnknownAtBootIsLookedUpAgain() throws Exception {
+        Path hosts = Files.createFile(folder.resolve("hosts"));
+        Path log = folder.resolve("log");
+        try (FreePorts ports = FreePorts.claim(1)) {
+            ProcessBuilder builder = node(folder.resolve("data"), "late.example:" + ports.first());
+            Path uncached = Files.writeString(folder.resolve("security"), "networkaddress.cache.negative.ttl=0");
+            builder.command()
+                    .addAll(1, List.of("-Djdk.net.hosts.file=" + hosts, "-Djava.security.properties=" + uncached));
+            Process node = builder.redirectOutput(log.toFile()).start();
+            try {
+                await().atMost(Duration.ofMinutes(1))
+                        .until(() -> Files.readString(log).contains("is unknown"));
+                Files.writeString(hosts, "127.0.0.1 late.example\n");
+                await().atMost(Duration.ofMinutes(1))
+                        .until(() -> Files.readString(log).contains(NodeServer.LISTENING));
+            } finally {
+                node.destroyForcibly().waitFor();
+            }
+        }
+    }
+
     private static void put(LocalCluster cluster) {
         try (Store store = cluster.builder().connect()) {
             store.transact(tx -> {
@@ -142,14 +164,18 @@ class StartTest {
         }
     }
 
-    private static void assertRefused(String cause, Path data, String listen, String... more) throws Exception {
+    private static ProcessBuilder node(Path data, String listen, String... more) {
         List<String> command =
                 new ArrayList<>(List.of(ProcessHandle.current().info().command().orElseThrow()));
         command.addAll(NodeJvm.options(new MemoryBudget(MemoryBudget.MINIMUM), List.of()));
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), NodeCommand.class.getName()));
         command.addAll(List.of("--data", data.toString(), "--listen", listen, "--memory", "512MiB"));
         command.addAll(List.of(more));
-        Process node = new ProcessBuilder(command).redirectErrorStream(true).start();
+        return new ProcessBuilder(command).redirectErrorStream(true);
+    }
+
+    private static void assertRefused(String cause, Path data, String listen, String... more) throws Exception {
+        Process node = node(data, listen, more).start();
         try {
             assertThat(node.waitFor(Duration.ofMinutes(1))).as("the node ended").isTrue();
             List<String> output = new String(node.getInputStream().readAllBytes(), UTF_8)

@@ -1,47 +1,47 @@
 package io.lhstore.transport;
 
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.io.File;
-import java.io.FileInputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
+import io.netty.util.internal.logging.InternalLogger;
+import io.netty.util.internal.logging.InternalLoggerFactory;
 import java.nio.file.Path;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.util.List;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import javax.net.ssl.SSLException;
 
 /**
- * One identity for mutual TLS, and the cluster's authority. Host names are not checked: the authority signs for this
- * cluster alone, and only its node certificates may be used by a server.
+ * One identity for mutual TLS, and the cluster's authority, as a folder holds them when a connection opens. Host names
+ * are not checked: the authority signs for this cluster alone, and only its node certificates may be used by a server.
  */
 public final class Tls {
     public static final String AUTHORITY_FILE = "ca.crt";
     public static final String CERTIFICATE_FILE = "tls.crt";
     public static final String KEY_FILE = "tls.key";
 
+    private static final InternalLogger LOG = InternalLoggerFactory.getInstance(Tls.class);
+    private static final Duration CALLER_MEMORY = Duration.ofHours(1);
+
     /** A handshake takes milliseconds of arithmetic, and thousands of clients may connect at once. */
     private static final Executor HANDSHAKES =
             Executors.newFixedThreadPool(2, new DefaultThreadFactory("lhstore-handshake", true));
 
-    private final X509Certificate certificate;
-    private final SslContext connecting;
-    private final SslContext accepting;
+    private final Path folder;
+    private Credentials credentials;
+    private Credentials.Texts lastRead;
 
-    private Tls(X509Certificate certificate, SslContext connecting, SslContext accepting) {
-        this.certificate = certificate;
-        this.connecting = connecting;
-        this.accepting = accepting;
+    /** When a caller last showed a certificate that ends at that time. */
+    private final Map<Instant, Instant> callers = new TreeMap<>();
+
+    private Tls(Path folder) {
+        this.folder = folder;
+        lastRead = Credentials.Texts.read(folder);
+        credentials = Credentials.parse(lastRead, folder);
     }
 
     /**
@@ -50,48 +50,61 @@ public final class Tls {
      * @throws IllegalArgumentException if one is missing or unusable
      */
     public static Tls load(Path folder) {
-        File authority = existing(folder, AUTHORITY_FILE);
-        File certificate = existing(folder, CERTIFICATE_FILE);
-        File key = existing(folder, KEY_FILE);
-        try (InputStream pem = new FileInputStream(certificate)) {
-            X509Certificate own =
-                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
-            return new Tls(
-                    own,
-                    build(SslContextBuilder.forClient().keyManager(certificate, key), authority),
-                    build(SslContextBuilder.forServer(certificate, key).clientAuth(ClientAuth.REQUIRE), authority));
-        } catch (IOException | CertificateException e) {
-            throw new IllegalArgumentException("the TLS files in " + folder + " are unusable: " + e.getMessage(), e);
-        }
+        return new Tls(folder);
     }
 
     public X509Certificate certificate() {
-        return certificate;
+        return current().certificate();
+    }
+
+    /** The end of the certificate that ends first, of those with which others have connected in the last hour. */
+    public synchronized Optional<Instant> callerExpiry() {
+        forgetOldCallers();
+        return callers.keySet().stream().findFirst();
     }
 
     public SslHandler connecting(ByteBufAllocator allocator) {
-        return connecting.newHandler(allocator, HANDSHAKES);
+        return current().connecting().newHandler(allocator, HANDSHAKES);
     }
 
     public SslHandler accepting(ByteBufAllocator allocator) {
-        return accepting.newHandler(allocator, HANDSHAKES);
+        SslHandler handler = current().accepting().newHandler(allocator, HANDSHAKES);
+        handler.handshakeFuture().addListener(handshake -> {
+            if (handshake.isSuccess()) {
+                calledWith((X509Certificate) handler.engine().getSession().getPeerCertificates()[0]);
+            }
+        });
+        return handler;
     }
 
-    private static SslContext build(SslContextBuilder builder, File authority) throws SSLException {
-        return builder.sslProvider(SslProvider.JDK)
-                .protocols("TLSv1.3")
-                .ciphers(List.of("TLS_AES_128_GCM_SHA256"))
-                .trustManager(authority)
-                .endpointIdentificationAlgorithm(null)
-                .build();
-    }
-
-    private static File existing(Path folder, String name) {
-        Path file = folder.resolve(name);
-        if (!Files.isReadable(file)) {
-            throw new IllegalArgumentException(
-                    "cannot read " + file + ": name the node, admin or client folder that `lhstore certs` made");
+    private synchronized void calledWith(X509Certificate certificate) {
+        if (callers.put(certificate.getNotAfter().toInstant(), Instant.now()) == null) {
+            forgetOldCallers();
         }
-        return file.toFile();
+    }
+
+    private void forgetOldCallers() {
+        Instant longAgo = Instant.now().minus(CALLER_MEMORY);
+        callers.values().removeIf(longAgo::isAfter);
+    }
+
+    /** Files that are missing, half copied or of another role leave the earlier ones in use. */
+    private synchronized Credentials current() {
+        Credentials.Texts texts;
+        try {
+            texts = Credentials.Texts.read(folder);
+        } catch (IllegalArgumentException movedAway) {
+            return credentials;
+        }
+        if (!texts.equals(lastRead)) {
+            lastRead = texts;
+            try {
+                credentials = credentials.renewed(texts, folder);
+                LOG.info("using the renewed TLS files in {}", folder);
+            } catch (IllegalArgumentException e) {
+                LOG.warn("keeping the earlier TLS files: {}", e.getMessage());
+            }
+        }
+        return credentials;
     }
 }

@@ -6,7 +6,10 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import io.lhstore.client.Key;
+import io.lhstore.protocol.Limits;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,12 +23,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link JsonLinesWriter} writes. It refuses whatever it would have to guess at or drop. */
 public final class JsonLinesReader implements Closeable {
+    /** No field is longer, so that a longer string is given up before it fills the heap. */
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxStringLength(2 * Limits.VALUE_BYTES)
+                    .build())
+            .build();
+
     private final JsonParser json;
     private final CharsetEncoder utf8 = UTF_8.newEncoder();
     private long line;
 
     public JsonLinesReader(InputStream in) throws IOException {
-        json = new JsonFactory().createParser(in);
+        json = JSON.createParser(in);
     }
 
     /** The line on which the latest object began, whether it was good or bad. */
@@ -49,6 +59,9 @@ public final class JsonLinesReader implements Closeable {
                 throw new BadInputException("expected one object a line, such as {\"row\":\"a\",\"value\":\"1\"}");
             }
             return readObject();
+        } catch (StreamConstraintsException e) {
+            throw new BadInputException(
+                    "the line is too long: a value has at most %,d bytes".formatted(Limits.VALUE_BYTES));
         } catch (JsonProcessingException e) {
             // What follows the first clause of Jackson's message is advice for programmers.
             throw new BadInputException(
@@ -68,7 +81,7 @@ public final class JsonLinesReader implements Closeable {
             if (json.nextToken() != JsonToken.VALUE_STRING) {
                 throw new BadInputException("\"" + name + "\" must be a string, in quotes");
             }
-            byte[] bytes = name.equals(field.text) ? readText(name) : json.getBinaryValue();
+            byte[] bytes = name.equals(field.text) ? readText(name) : readBase64();
             if (bytes.length > field.limit) {
                 throw new BadInputException(
                         "the %s has %,d bytes, and the limit is %,d".formatted(field.text, bytes.length, field.limit));
@@ -79,6 +92,12 @@ public final class JsonLinesReader implements Closeable {
         }
         Key key = Key.of(required(fields, Field.ROW), fields.getOrDefault(Field.COLUMN, new byte[0]));
         return new Cell(key, required(fields, Field.VALUE));
+    }
+
+    /** Decoding straight from the input would escape the limit on strings. */
+    private byte[] readBase64() throws IOException {
+        json.finishToken();
+        return json.getBinaryValue();
     }
 
     private byte[] readText(String name) throws IOException {

@@ -25,6 +25,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -140,6 +141,31 @@ class TlsTest {
                         .join()
                         .getResponsesCount())
                 .isOne();
+    }
+
+    @Test
+    void filesThatAreRenewedInPlaceServeNewConnections() throws Exception {
+        Path client = ours.resolve("client");
+        Tls open = Tls.load(client);
+        X509Certificate first = open.certificate();
+        Files.move(client, folder.resolve("first"));
+        assertThat(open.certificate()).as("while the folder is away").isEqualTo(first);
+
+        Files.move(ours.resolve("node"), folder.resolve("node"));
+        Certificates.create(ours, List.of(), YEAR.multipliedBy(2));
+        Files.move(client.resolve(Tls.KEY_FILE), folder.resolve("new.key"));
+        Files.copy(folder.resolve("first").resolve(Tls.KEY_FILE), client.resolve(Tls.KEY_FILE));
+        assertThat(open.certificate()).as("until the key has come too").isEqualTo(first);
+        Files.move(folder.resolve("new.key"), client.resolve(Tls.KEY_FILE), StandardCopyOption.REPLACE_EXISTING);
+        assertThat(open.certificate().getNotAfter()).isAfter(first.getNotAfter());
+        assertThat(ask(node.address, client, Caller.ping(1)).join().getResponsesCount())
+                .isOne();
+
+        Files.move(ours.resolve("node"), folder.resolve("second"));
+        Certificates.create(ours, List.of(), Duration.ofHours(-1));
+        assertThatThrownBy(ask(node.address, client, Caller.ping(1))::join)
+                .as("the running node shows what its folder holds now")
+                .hasMessageContaining("validity check failed");
     }
 
     static Stream<Frame.Builder> onlyForNodes() {

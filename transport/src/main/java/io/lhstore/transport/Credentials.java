@@ -1,0 +1,105 @@
+package io.lhstore.transport;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.Signature;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.List;
+import javax.net.ssl.SSLException;
+
+/** What a TLS folder held at one moment. Every failure is an {@link IllegalArgumentException} for the user. */
+record Credentials(X509Certificate certificate, SslContext connecting, SslContext accepting) {
+    record Texts(String authority, String certificate, String key) {
+        static Texts read(Path folder) {
+            return new Texts(
+                    text(folder.resolve(Tls.AUTHORITY_FILE)),
+                    text(folder.resolve(Tls.CERTIFICATE_FILE)),
+                    text(folder.resolve(Tls.KEY_FILE)));
+        }
+
+        private static String text(Path file) {
+            try {
+                return Files.readString(file, ISO_8859_1);
+            } catch (IOException e) {
+                throw new IllegalArgumentException(
+                        "cannot read " + file + ": name the node, admin or client folder that `lhstore certs` made", e);
+            }
+        }
+    }
+
+    static Credentials parse(Texts texts, Path folder) {
+        try {
+            return new Credentials(
+                    (X509Certificate)
+                            CertificateFactory.getInstance("X.509").generateCertificate(pem(texts.certificate)),
+                    build(SslContextBuilder.forClient().keyManager(pem(texts.certificate), pem(texts.key)), texts),
+                    build(
+                            SslContextBuilder.forServer(pem(texts.certificate), pem(texts.key))
+                                    .clientAuth(ClientAuth.REQUIRE),
+                            texts));
+        } catch (SSLException | GeneralSecurityException | IllegalArgumentException e) {
+            throw unusable(folder, String.valueOf(e.getMessage()));
+        }
+    }
+
+    Credentials renewed(Texts texts, Path folder) {
+        Credentials renewed = parse(texts, folder);
+        if (!renewed.certificate.getSubjectX500Principal().equals(certificate.getSubjectX500Principal())) {
+            throw unusable(folder, "they are for another role");
+        }
+        if (!renewed.fits(texts.key)) {
+            throw unusable(folder, "the key is not the certificate's");
+        }
+        return renewed;
+    }
+
+    private boolean fits(String key) {
+        String algorithm = certificate.getPublicKey().getAlgorithm();
+        try {
+            Signature signature = Signature.getInstance(
+                    switch (algorithm) {
+                        case "EC" -> "SHA256withECDSA";
+                        case "RSA" -> "SHA256withRSA";
+                        default -> algorithm;
+                    });
+            byte[] encoded = Base64.getMimeDecoder().decode(key.replaceAll("(?s).*BEGIN PRIVATE KEY-+|-+END.*", ""));
+            signature.initSign(KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(encoded)));
+            byte[] signed = signature.sign();
+            signature.initVerify(certificate.getPublicKey());
+            return signature.verify(signed);
+        } catch (GeneralSecurityException e) {
+            return false;
+        }
+    }
+
+    private static SslContext build(SslContextBuilder builder, Texts texts) throws SSLException {
+        return builder.sslProvider(SslProvider.JDK)
+                .protocols("TLSv1.3")
+                .ciphers(List.of("TLS_AES_128_GCM_SHA256"))
+                .trustManager(pem(texts.authority))
+                .endpointIdentificationAlgorithm(null)
+                .build();
+    }
+
+    private static InputStream pem(String text) {
+        return new ByteArrayInputStream(text.getBytes(ISO_8859_1));
+    }
+
+    private static IllegalArgumentException unusable(Path folder, String reason) {
+        return new IllegalArgumentException("the TLS files in " + folder + " are unusable: " + reason);
+    }
+}
