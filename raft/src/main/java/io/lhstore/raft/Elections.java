@@ -16,6 +16,12 @@ final class Elections {
     private long leaderHeardAt;
     private long campaignAt;
     private boolean heir;
+    /** It followed a leader, and has not campaigned since it began to miss it. */
+    private boolean bereft;
+    /** The last pre-vote that came while the leader seemed alive. Its sender may only have known sooner. */
+    private @Nullable RaftMessage ignored;
+
+    private int ignoredFrom;
     private @Nullable Candidate candidate;
 
     Elections(Raft raft, RaftLog log, RaftHost host, Tuning tuning, RandomGenerator random) {
@@ -45,9 +51,21 @@ final class Elections {
     void heardLeader() {
         withdraw();
         leaderHeardAt = host.now();
+        bereft = true;
         // A transaction waits for the slowest election among its buckets, so the first try is not left to chance.
         long spread = tuning.electionMillis() / 4;
         campaignAt = host.now() + tuning.electionMillis() + (heir ? 0 : spread + random.nextLong(spread + 1));
+    }
+
+    /** Only a hint: a pre-vote still needs a quorum that has lost the leader too. */
+    void lostLeader() {
+        retryAfter(tuning.heartbeatMillis());
+        if (heir) {
+            campaign(true);
+        } else if (ignored != null) {
+            answerPreVote(ignoredFrom, ignored);
+        }
+        ignored = null;
     }
 
     /** By the last word of a leader. */
@@ -59,6 +77,7 @@ final class Elections {
         if (raft.isHollow() || !host.fitToLead()) {
             return;
         }
+        bereft = false;
         if (!preVote) {
             raft.enterTerm(raft.term() + 1, raft.self());
         }
@@ -108,6 +127,8 @@ final class Elections {
         boolean hasLeader = raft.leading() != null
                 || (raft.leaderId() != 0 && host.now() - leaderHeardAt < tuning.electionMillis() / 2);
         if (hasLeader) {
+            ignored = message;
+            ignoredFrom = from;
             return;
         }
         if (!message.getProven()) {
@@ -117,9 +138,10 @@ final class Elections {
             host.send(from, raft.message(Kind.NEWER_TERM).build());
         } else if (isAsCurrent(message)) {
             host.send(from, grant(Kind.PRE_VOTED, message).build());
-        } else if (raft.leaderId() != 0) {
+        } else if (bereft) {
             // Both miss the leader, and this one has the longer log.
-            makeDue();
+            raft.forgetLeader();
+            campaign(true);
         }
     }
 

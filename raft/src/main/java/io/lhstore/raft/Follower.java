@@ -4,6 +4,7 @@ import io.lhstore.protocol.wire.LogEntry;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.RaftMessage.Kind;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a replica does for this term's leader: takes its entries, and confirms its rounds. */
 final class Follower {
@@ -11,6 +12,7 @@ final class Follower {
     private final RaftLog log;
     private final RaftHost host;
     private long settled;
+    private @Nullable RaftMessage unsyncedAnswer;
 
     Follower(Raft raft, RaftLog log, RaftHost host) {
         this.raft = raft;
@@ -32,10 +34,10 @@ final class Follower {
         long previous = message.getIndex();
         long commit = raft.commit();
         if (raft.isHollow()) {
-            raft.sendAfterSync(leader, answer(Kind.NEED_SNAPSHOT).setCommit(commit));
+            answerAfterSync(leader, answer(Kind.NEED_SNAPSHOT).setCommit(commit));
         } else if (!follows(message)) {
             long agreed = previous > log.last() ? log.last() : commit;
-            raft.sendAfterSync(leader, answer(Kind.REFUSED).setIndex(previous).setCommit(agreed));
+            answerAfterSync(leader, answer(Kind.REFUSED).setIndex(previous).setCommit(agreed));
         } else {
             store(previous, message.getEntriesList());
             // Only what this append has matched may count as committed: the rest of the log could be from any term.
@@ -64,7 +66,20 @@ final class Follower {
     void acknowledge(int leader, long index, long newerCommit) {
         RaftMessage.Builder appended =
                 answer(Kind.APPENDED).setIndex(index).setCommit(newerCommit).setBoot(raft.isProven() ? 0 : raft.boot());
-        raft.sendAfterSync(leader, appended);
+        answerAfterSync(leader, appended);
+    }
+
+    /** An answer is not queued behind its like: heartbeats go on while a disk hangs, which may be for hours. */
+    private void answerAfterSync(int leader, RaftMessage.Builder answer) {
+        RaftMessage message = answer.build();
+        if (message.equals(unsyncedAnswer)) {
+            return;
+        }
+        unsyncedAnswer = message;
+        host.afterSync(() -> {
+            unsyncedAnswer = null;
+            host.send(leader, message);
+        });
     }
 
     private void store(long previous, List<LogEntry> entries) {

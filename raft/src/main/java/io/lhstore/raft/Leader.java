@@ -145,6 +145,11 @@ public final class Leader {
         finishHandOver();
     }
 
+    /** The follower that should succeed this leader, or 0. */
+    public int heir() {
+        return heir;
+    }
+
     public boolean isHandingOver() {
         return successor != null;
     }

@@ -243,7 +243,7 @@ public final class Raft {
         if (leading != null && !leading.tick()) {
             becomeFollower();
         } else if (leading == null && elections.isDue()) {
-            leaderId = 0;
+            forgetLeader();
             elections.campaign(true);
         }
         trimTail();
@@ -253,6 +253,14 @@ public final class Raft {
     public void flush() {
         if (leading != null) {
             leading.flush();
+        }
+    }
+
+    /** That node's process seems to have ended. If it led this group, the election does not wait for the timeout. */
+    public void lose(int node) {
+        if (leaderId == node && leading == null) {
+            forgetLeader();
+            elections.lostLeader();
         }
     }
 
@@ -328,6 +336,10 @@ public final class Raft {
         vote = candidate;
         host.logVote(term, vote);
         return true;
+    }
+
+    void forgetLeader() {
+        leaderId = 0;
     }
 
     void becomeLeader() {

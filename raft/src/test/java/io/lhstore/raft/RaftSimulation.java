@@ -83,6 +83,7 @@ final class RaftSimulation {
         sometimes(10, SimulatedReplica::checkpoint);
         sometimes(10, replica -> replica.raft.tail().halve());
         sometimes(40, SimulatedReplica::spill);
+        sometimes(6, replica -> replica.raft.lose(random.nextInt(replicas.size()) + 1));
         sometimes(10, this::discardIfRemoved);
         sometimes(20, replica -> take(network, network.size()));
         sometimes(20, replica -> delay(random.nextBoolean()));

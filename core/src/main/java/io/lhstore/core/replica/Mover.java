@@ -14,13 +14,18 @@ import io.lhstore.raft.Raft;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Brings a replica one step closer to what the table says. Moves, repair, drains and splits are all this, and it keeps
  * no plan: any later leader goes on from the group's configuration.
  */
 final class Mover {
+    /** Each costs an election, so thousands at once would hold up the successors' other work. */
+    private static final int HAND_OVERS_PER_TICK = 64;
+
     private final Context context;
     private final Replicas replicas;
     /** By group. */
@@ -28,9 +33,15 @@ final class Mover {
     /** By successor. */
     private final Int2LongMap nextBusyHandOver = new Int2LongOpenHashMap();
 
+    private int handOversInTick;
+
     Mover(Context context, Replicas replicas) {
         this.context = context;
         this.replicas = replicas;
+    }
+
+    void tick() {
+        handOversInTick = 0;
     }
 
     void follow(Replica replica) {
@@ -82,21 +93,29 @@ final class Mover {
         return placement.getTargetCount() > 0 ? placement.getTargetList() : placement.getReplicasList();
     }
 
-    /** An unfit node gives up all its groups at once, each to the first voter in the table that can take it. */
+    /** An unfit node gives up all its groups, each to its heir if it can, since the heirs share them out evenly. */
     private boolean escapes(Replica replica, Leader leader, Placement placement) {
         if (context.fitness.isFit(context.self())) {
             return false;
         }
-        for (int node : wanted(placement)) {
-            if (context.fitness.isFit(node)
-                    && leader.isHealthy(node)
-                    && replica.raft().configuration().getVotersList().contains(node)
-                    && !context.peers.isStrained(node, context.now())) {
-                transfer(replica, leader, node);
-                return true;
-            }
+        boolean leaving = context.peers.isGone(context.self());
+        Optional<Integer> successor = replica.raft().configuration().getVotersList().stream()
+                .filter(node -> context.fitness.isFit(node) && leader.isHealthy(node))
+                .filter(node -> leaving || (wanted(placement).contains(node) && !isStrained(node)))
+                .min(Comparator.comparing(this::isStrained).thenComparing(node -> node != leader.heir()));
+        if (successor.isPresent() && (leaving ? !leader.isHandingOver() : isRested(replica))) {
+            transfer(replica, leader, successor.get());
         }
-        return false;
+        return successor.isPresent();
+    }
+
+    private boolean isStrained(int node) {
+        return context.peers.isStrained(node, context.now());
+    }
+
+    /** A hand-over that failed is not tried again at once. */
+    private boolean isRested(Replica replica) {
+        return context.now() >= nextHandOver.get(replica.group());
     }
 
     private void step(Replica replica, Leader leader, Placement placement) {
@@ -117,7 +136,7 @@ final class Mover {
         } else if (isSplitOrdered(replica, placement)) {
             split(replica);
         } else {
-            int preferred = context.fitness.firstFit(wanted);
+            int preferred = context.fitness.isFit(wanted.getFirst()) ? wanted.getFirst() : context.self();
             if (preferred != context.self() && leader.isHealthy(preferred) && isReady(preferred, replica)) {
                 handOver(replica, leader, placement, preferred);
             }
@@ -126,7 +145,7 @@ final class Mover {
 
     /** Groups in use go one at a time, so that the successor can say when it has enough to do. */
     private boolean isReady(int successor, Replica replica) {
-        return !context.peers.isStrained(successor, context.now())
+        return !isStrained(successor)
                 && (!replicas.isBusy(replica) || context.now() >= nextBusyHandOver.get(successor));
     }
 
@@ -185,13 +204,13 @@ final class Mover {
         if (configuration.getEpoch() < placement.getVersion()) {
             // Else a successor with an older table would hand the group straight back.
             reconfigure(replica, leader, placement, configuration.getVotersList(), List.of());
-        } else if (!awaitsFence(placement)) {
+        } else if (!awaitsFence(placement) && isRested(replica)) {
             transfer(replica, leader, successor);
         }
     }
 
     private void transfer(Replica replica, Leader leader, int successor) {
-        if (context.now() >= nextHandOver.get(replica.group())) {
+        if (handOversInTick++ < HAND_OVERS_PER_TICK) {
             nextHandOver.put(replica.group(), context.now() + 3 * context.settings.get(Setting.ELECTION_MILLIS));
             nextBusyHandOver.put(successor, context.now() + context.settings.get(Setting.HEARTBEAT_MILLIS));
             context.count(Counter.LEADER_TRANSFERS);

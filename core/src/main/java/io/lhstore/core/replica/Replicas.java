@@ -68,6 +68,7 @@ public final class Replicas {
     private long beats;
     private long settlingUntil;
     private int takeOvers;
+    private long handingOverAt;
 
     public Replicas(Context context, Machine.Loader loader) {
         this.context = context;
@@ -171,6 +172,10 @@ public final class Replicas {
     /** All groups beat in the same tick, so their heartbeats share one frame for each peer. Dormant ones skip every other. */
     public void tick() {
         sender.tick();
+        mover.tick();
+        if (context.peers.isGone(context.self())) {
+            all.forEach(this::handOverIfLeading);
+        }
         if (!heartbeat.isDue()) {
             busy.forEach(replica -> replica.tick(false));
             return;
@@ -193,6 +198,42 @@ public final class Replicas {
         receiver.tick();
         events.tick();
         countLagging();
+    }
+
+    private void handOverIfLeading(Replica replica) {
+        Leader leader = replica.raft().leading();
+        if (leader != null) {
+            mover.follow(replica);
+            if (leader.isHandingOver()) {
+                handingOverAt = context.now();
+            }
+        }
+    }
+
+    /** The node is about to stop: it hands over what it leads, and is given nothing more. */
+    public void leave() {
+        context.peers.noteGone(context.self());
+        handingOverAt = context.now();
+    }
+
+    /**
+     * Whether, after {@link #leave}, all groups are gone that have a successor. A heartbeat must have passed since, in which
+     * the last of them elect it and the calls that waited here reach it.
+     */
+    public boolean hasLeft() {
+        return context.now() - handingOverAt > tuning.heartbeatMillis();
+    }
+
+    /** That node's process seems to have ended. */
+    public void lose(int node) {
+        context.peers.noteGone(node);
+        for (int i = 0; i < all.size(); i++) {
+            Replica replica = all.get(i);
+            if (replica.raft().leaderId() == node) {
+                replica.raft().lose(node);
+                replica.advance();
+            }
+        }
     }
 
     private void countLagging() {

@@ -97,6 +97,16 @@ public final class Router {
         route(call);
     }
 
+    /** That node's process seems to have ended, so what was forwarded to it will get no answer. */
+    public void lose(int node) {
+        context.peers.suspect(node, context.now());
+        for (RoutedCall call : List.copyOf(calls)) {
+            if (call.forwardedTo == node) {
+                call.reply(Code.RETRY, "node " + node + " hung up on a request for " + Groups.name(call.group));
+            }
+        }
+    }
+
     /** The oldest table version that this node holds or has a forward in flight under. */
     public long oldestView() {
         long oldest = context.layout.version();

@@ -2,7 +2,6 @@ package io.lhstore.core.runtime;
 
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
-import java.util.List;
 
 /**
  * Which nodes their groups should do without, as far as this node knows. An unfit node still votes, and leads a group
@@ -20,17 +19,8 @@ public final class Fitness {
         Member member = context.layout.member(node);
         return (member == null || member.getImpairment() == Impairment.UNIMPAIRED)
                 && !isFull(node)
+                && !context.peers.isGone(node)
                 && !(node == context.self() && context.disk.isStuck());
-    }
-
-    /** The node that should lead a group with these replicas. */
-    public int firstFit(List<Integer> nodes) {
-        for (int node : nodes) {
-            if (isFit(node)) {
-                return node;
-            }
-        }
-        return nodes.getFirst();
     }
 
     public boolean isFull(int node) {

@@ -16,6 +16,7 @@ public final class Peers {
     private final Int2LongMap suspectUntil = new Int2LongOpenHashMap();
     private final Int2LongMap strainedUntil = new Int2LongOpenHashMap();
     private final IntSet full = new IntOpenHashSet();
+    private final IntSet gone = new IntOpenHashSet();
     private final Int2LongMap lockCutoff = new Int2LongOpenHashMap();
     private long hurriedUntil;
     private long oldestView;
@@ -40,6 +41,7 @@ public final class Peers {
         heardAt.put(node, now);
         suspectUntil.remove(node);
         noteLocks(node, frame.getLockCutoff());
+        gone.remove(node);
         if (frame.getDiskFull()) {
             full.add(node);
         } else {
@@ -72,6 +74,16 @@ public final class Peers {
 
     public boolean isSuspect(int node, long now) {
         return now < suspectUntil.get(node);
+    }
+
+    /** Its process is about to end, or seems to have. Also of this node itself. */
+    public void noteGone(int node) {
+        gone.add(node);
+    }
+
+    /** Until it is heard from again, with no word of leaving. */
+    public boolean isGone(int node) {
+        return gone.contains(node);
     }
 
     public boolean isStrained(int node, long now) {
