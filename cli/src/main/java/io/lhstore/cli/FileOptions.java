@@ -6,7 +6,7 @@ import io.lhstore.server.Sizes;
 import java.time.Duration;
 import picocli.CommandLine.Option;
 
-/** What is fixed when a cluster is created. */
+/** What a cluster is created with. */
 final class FileOptions {
     @Option(names = "--replicas", paramLabel = "N", description = "Copies of each bucket. Default: 3.")
     int replicas = 3;

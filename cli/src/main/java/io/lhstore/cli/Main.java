@@ -44,9 +44,12 @@ public final class Main {
             TxnCommand.class,
             KeyCommands.Outcome.class,
             StatusCommand.class,
+            TopCommand.class,
             AdminCommands.Locate.class,
             AdminCommands.Locks.class,
             AdminCommands.Verify.class,
+            UpkeepCommands.Maintenance.class,
+            UpkeepCommands.Configure.class,
             BulkCommands.Export.class,
             BulkCommands.Import.class,
             BulkCommands.Save.class,
@@ -80,7 +83,8 @@ public final class Main {
         neededFor(first).forEach(program::addSubcommand);
         CommandLine node = program.getSubcommands().get("node");
         if (node != null) {
-            node.addSubcommand(new AdminCommands.Drain())
+            node.addSubcommand(new UpkeepCommands.OkToStop())
+                    .addSubcommand(new AdminCommands.Drain())
                     .addSubcommand(new AdminCommands.Undrain())
                     .addSubcommand(new AdminCommands.Remove())
                     .addSubcommand(new AdminCommands.Trust());

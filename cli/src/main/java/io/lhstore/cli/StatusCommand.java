@@ -4,8 +4,11 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.lhstore.client.admin.Admin;
 import io.lhstore.client.admin.Status;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -54,7 +57,7 @@ final class StatusCommand extends AdminCommand {
                 forwards  %,d once, %,d twice, %,d refused for needing a third
 
                 """,
-                status.healthy() ? "healthy" : "NOT HEALTHY",
+                health(status),
                 status.mayFail(),
                 status.mayFail() == 1 ? "node" : "nodes",
                 zonesThatMayFail(status),
@@ -69,6 +72,20 @@ final class StatusCommand extends AdminCommand {
                 status.forwards().one(),
                 status.forwards().two(),
                 status.forwards().refusedThird());
+    }
+
+    private static String health(Status status) {
+        StringBuilder health = new StringBuilder(status.healthy() ? "healthy" : "NOT HEALTHY");
+        status.nodes().stream()
+                .filter(node -> !node.trouble().isEmpty())
+                .collect(Collectors.groupingBy(Status.Node::trouble, TreeMap::new, Collectors.counting()))
+                .forEach((trouble, nodes) ->
+                        health.append("; %,d %s: %s".formatted(nodes, nodes == 1 ? "node" : "nodes", trouble)));
+        if (status.maintenanceMillis() > 0) {
+            Duration left = Duration.ofSeconds(Math.ceilDiv(status.maintenanceMillis(), 1000));
+            health.append("; in maintenance for another ").append(UpkeepCommands.format(left));
+        }
+        return health.toString();
     }
 
     private static String zonesThatMayFail(Status status) {
@@ -93,7 +110,7 @@ final class StatusCommand extends AdminCommand {
                         state(node),
                         node.replicas(),
                         node.leaders(),
-                        "%,.1f MiB".formatted(node.bytes() / 1048576.0),
+                        Table.size(node.bytes()),
                         node.machine(),
                         node.zone()));
         table.print();
@@ -106,7 +123,7 @@ final class StatusCommand extends AdminCommand {
         return node.trouble().isEmpty() ? node.state() : node.trouble();
     }
 
-    private static void printSentences(List<String> sentences) {
+    static void printSentences(List<String> sentences) {
         sentences.stream().limit(SCREEN_SENTENCES).forEach(sentence -> System.out.println("\n! " + sentence));
         if (sentences.size() > SCREEN_SENTENCES) {
             System.out.printf("%nand %,d more: see --json%n", sentences.size() - SCREEN_SENTENCES);

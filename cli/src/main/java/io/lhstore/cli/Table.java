@@ -3,9 +3,12 @@ package io.lhstore.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lhstore.cli.text.Escapes;
+import java.text.DecimalFormat;
+import java.text.DecimalFormatSymbols;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 
 /** Aligned columns under a heading. */
 final class Table {
@@ -15,6 +18,14 @@ final class Table {
     Table(String... heading) {
         widths = new int[heading.length];
         add((Object[]) heading);
+    }
+
+    static String size(long bytes) {
+        int power = Math.max(0, Long.SIZE - 1 - Long.numberOfLeadingZeros(bytes)) / 10;
+        String unit = power == 0 ? "B" : "KMGTPE".charAt(power - 1) + "iB";
+        return new DecimalFormat("0.#", DecimalFormatSymbols.getInstance(Locale.ROOT))
+                        .format(Math.scalb((double) bytes, -10 * power))
+                + " " + unit;
     }
 
     void add(Object... cells) {

@@ -49,7 +49,18 @@ class OperatorCommandsTest {
                 .contains(cli.addresses().split(","))
                 .containsOnlyOnce("leader");
 
+        cli.run("node", "ok-to-stop", "2").ok();
+        assertThat(cli.run("node", "ok-to-stop", "2", "3").code()).isEqualTo(1);
+        cli.run("node", "ok-to-stop", "9").fails(2, "no node 9");
+        cli.run("node", "ok-to-stop", "--zone", "nowhere").fails(2, "nowhere");
+        assertThat(cli.run("configure", "--retention", "90s").ok()).contains("1m 30s", "256 MiB");
+        cli.run("configure", "--bucket-size", "0").fails(2, "positive");
+        cli.run("maintenance", "on", "--for", "1h").ok();
+        await(now -> now.get("maintenanceMillis").asLong() > 0);
+        cli.run("maintenance", "off").ok();
+
         kill(2);
+        assertThat(cli.run("node", "ok-to-stop", "1").out()).contains("not ok", "since node 2");
         Cli.Result ailing = cli.run("status", "--check");
         assertThat(ailing.code()).isEqualTo(1);
         assertThat(ailing.out()).contains("NOT HEALTHY", "down", "0 more nodes");

@@ -26,6 +26,7 @@ public enum Operation {
     UNDRAIN(Target.CONTROL, Stage.OTHER, Access.ADMIN, 1, Validation::none),
     REMOVE(Target.CONTROL, Stage.OTHER, Access.ADMIN, 1, Validation::none),
 
+    CONFIGURE(Target.CONTROL, Stage.OTHER, Access.ADMIN, 2, Validation::configure),
     /** Its answer confirms all that went before it on the connection. */
     PING(Target.NODE, Stage.FINISH, Access.CLIENT, 1, Validation::none),
     FETCH_TABLE(Target.NODE, Stage.OTHER, Access.CLIENT, 1, Validation::none),
@@ -109,6 +110,7 @@ public enum Operation {
             case DRAIN -> DRAIN;
             case UNDRAIN -> UNDRAIN;
             case REMOVE -> REMOVE;
+            case CONFIGURE -> CONFIGURE;
             case TRUST -> TRUST;
             case ADVANCE_ORACLE -> ADVANCE_ORACLE;
             case ACTION_NOT_SET -> UNKNOWN;

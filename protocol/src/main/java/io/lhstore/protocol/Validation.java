@@ -1,6 +1,8 @@
 package io.lhstore.protocol;
 
+import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.RequestOrBuilder;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** The checks of each {@link Operation}. Each says what is wrong with a request, or returns null. */
@@ -50,6 +52,20 @@ final class Validation {
 
     static @Nullable String advanceOracle(RequestOrBuilder request) {
         return isTimestamp(request.getAdmin().getAdvanceOracle()) ? null : "not a timestamp";
+    }
+
+    static @Nullable String configure(RequestOrBuilder request) {
+        AdminRequest.Configure change = request.getAdmin().getConfigure();
+        if (change.hasBucketBytes() && change.getBucketBytes() <= 0) {
+            return "the bucket size must be positive";
+        }
+        return isTime(change.getRetentionMillis()) && isTime(change.getMaintenanceMillis())
+                ? null
+                : "a time must be from 0 to ten years";
+    }
+
+    private static boolean isTime(long millis) {
+        return millis >= 0 && millis <= Duration.ofDays(3653).toMillis();
     }
 
     private static @Nullable String header(RequestOrBuilder request) {

@@ -10,6 +10,7 @@ import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.server.loop.NodeLoop;
 import io.lhstore.server.loop.ThreadWorkers;
+import io.lhstore.server.monitor.LiveProcess;
 import io.lhstore.server.monitor.Metrics;
 import io.lhstore.server.monitor.Monitor;
 import io.lhstore.server.monitor.Readings;
@@ -128,6 +129,9 @@ final class NodeServer {
         long period = settings.get(Setting.TICK_MILLIS);
         loop.scheduleWithFixedDelay(() -> loop.guard(tick), period, period, TimeUnit.MILLISECONDS);
 
+        LiveProcess process = new LiveProcess(metrics, network::caller);
+        node.setProcess(process);
+        loop.scheduleWithFixedDelay(process::mark, 0, LiveProcess.MARK_SECONDS, TimeUnit.SECONDS);
         Monitor monitor = new Monitor(
                 metrics,
                 () -> read(node),

@@ -29,5 +29,11 @@ enum Fault {
     WORKER_DEATH,
     WORKER_PAUSE,
     /** In the middle of its prewrites, all that a worker sends is held up. */
-    WORKER_CUT_OFF
+    WORKER_CUT_OFF,
+    /** A node that is short of processor time, or has a slow disk, or whose frames are late. */
+    SLOW_NODE,
+    /** A node that crashes again soon after each start. */
+    FLAPPING,
+    /** Reports that call a sound node slow. */
+    SLANDER
 }

@@ -4,6 +4,7 @@ import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 
 import io.lhstore.core.io.Workers.Lane;
+import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.simulator.world.Clock;
@@ -33,6 +34,7 @@ final class Nemesis {
     private final Workload workload;
     private final Weather usualWeather;
     private final DiskLoss diskLoss;
+    private final Limps limps;
     private final List<Fault> faults;
     private final List<Runnable> repairs = new ArrayList<>();
     private final List<Step> ambushes = new ArrayList<>();
@@ -47,6 +49,7 @@ final class Nemesis {
         this.workload = workload;
         this.usualWeather = usualWeather;
         this.diskLoss = new DiskLoss(cluster);
+        this.limps = new Limps(cluster);
         this.faults = List.copyOf(scenario.faults());
     }
 
@@ -179,6 +182,18 @@ final class Nemesis {
             case WORKER_DEATH -> workload.kill(dice);
             case WORKER_PAUSE -> workload.pause(dice);
             case WORKER_CUT_OFF -> cutOffAWorker();
+            case SLOW_NODE -> slow(host);
+            case FLAPPING -> limps.flap(host, scenario.settings().get(Setting.DOWN_MILLIS) * MILLI / 2, 250 * MILLI);
+            case SLANDER -> limps.slander(host);
+        };
+    }
+
+    private Runnable slow(Host host) {
+        long time = dice.scaled(30 * MILLI, 300 * MILLI);
+        return switch (dice.between(0, 2)) {
+            case 0 -> limps.starve(host, time);
+            case 1 -> limps.slowDisk(host, time);
+            default -> limps.delay(host, time, dice.oneOf(10, 100) / 100.0);
         };
     }
 

@@ -121,6 +121,7 @@ record Scenario(
                 .with(Setting.DOWN_MILLIS, dice.between(900, 2000))
                 .with(Setting.REPAIR_MILLIS, dice.scaled(200, 5000))
                 .with(Setting.MOVE_PATIENCE_MILLIS, dice.scaled(3000, 10_000))
+                .with(Setting.PROBATION_MILLIS, dice.scaled(300, 5000))
                 .with(Setting.FENCE_MILLIS, dice.scaled(300, 2000))
                 .with(Setting.RECENT_WRITE_SLOTS, 1 << dice.between(0, 8));
         settings = sometimes(dice, settings, Setting.LOCK_EXPIRY_MILLIS, 350, 1500);

@@ -4,7 +4,10 @@ import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 
 import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Impairment;
+import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Parameters;
+import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.FrameText;
@@ -14,6 +17,7 @@ import io.lhstore.simulator.world.Latency;
 import io.lhstore.simulator.world.Violation;
 import io.lhstore.simulator.world.Wires.Weather;
 import io.lhstore.simulator.world.World;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -83,6 +87,7 @@ public final class Simulation {
         if (scenario.faults().isEmpty()) {
             cluster.wires.tap((from, to, frame) -> forbidTimeouts(frame));
         }
+        cluster.wires.tap((from, to, frame) -> watchImpairments(frame));
         workload.start();
         nemesis.start();
         Operator operator = new Operator(cluster, scenario);
@@ -139,6 +144,20 @@ public final class Simulation {
             }
         }
         return true;
+    }
+
+    private Frame watchImpairments(Frame frame) {
+        for (PeerMessage message : frame.getPeerList()) {
+            for (Member member : message.getDirective().getTable().getMembersList()) {
+                if (member.getImpairment() != Impairment.UNIMPAIRED) {
+                    world.count("told of " + member.getImpairment().name().toLowerCase(Locale.ROOT), 1);
+                    Violation.unless(
+                            !scenario.faults().isEmpty(),
+                            () -> "a node was set aside in a run without faults: " + FrameText.of(member));
+                }
+            }
+        }
+        return frame;
     }
 
     private void awaitRest() {

@@ -51,6 +51,8 @@ abstract class Script {
     long retentionMillis = 600_000;
     /** Nodes of their own for the control group and the oracle, which come first. */
     int controlNodes;
+    /** They come last. */
+    int relays;
 
     int featureLevel = FeatureLevel.SUPPORTED;
 
@@ -64,6 +66,7 @@ abstract class Script {
         cluster = new Cluster(world, settings, () -> Hardware.STEADY, 1, 1);
         IntStream.range(0, controlNodes + nodes)
                 .forEach(i -> cluster.add(i < controlNodes ? Role.CONTROL : Role.ANY, featureLevel));
+        IntStream.range(0, relays).forEach(i -> cluster.add(Role.RELAY));
         cluster.init(Parameters.newBuilder()
                 .setReplicas(replicas)
                 .setInitialBuckets(buckets)

@@ -19,6 +19,7 @@ import io.lhstore.protocol.wire.Table;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -154,11 +155,81 @@ public final class Admin {
                 .toList();
     }
 
+    /** From the nodes that answer, with at most this many items in each list but that of the nodes. */
+    public Top top(int limit) {
+        Request.Inspect inspect =
+                Request.Inspect.newBuilder().setActivity(limit).build();
+        return Top.of(cluster.survey(inspect).infos(), limit);
+    }
+
     /** Compares every replica with its leader at one snapshot, and checks that each key is in its bucket. */
     public Verification verify() {
         try (Snapshot snapshot = BlockingTransaction.begin(driver)) {
             return new Verifier(cluster, snapshot.timestamp()).run();
         }
+    }
+
+    /**
+     * Why these nodes should not be stopped now: the groups that would then have no quorum, with whatever else is
+     * down or catching up. Empty if they may be.
+     */
+    public List<String> reasonsNotToStop(Collection<Integer> ids) {
+        Survey survey = cluster.survey(Cluster.FULL);
+        ids.forEach(id -> member(survey.layout(), id));
+        if (Diagnosis.reasonsNotToStop(survey, ids).isEmpty()) {
+            return List.of();
+        }
+        Cluster.pause(SECOND_LOOK_MILLIS);
+        return Diagnosis.reasonsNotToStop(cluster.survey(Cluster.FULL), ids);
+    }
+
+    /** The ids of the zone's nodes. Throws an {@link IllegalArgumentException} if it has none. */
+    public List<Integer> nodesIn(String zone) {
+        List<Integer> ids = Survey.members(cluster.layout()).stream()
+                .filter(member -> member.getZone().equals(zone))
+                .map(Member::getId)
+                .toList();
+        if (ids.isEmpty()) {
+            throw new IllegalArgumentException("no node is in zone " + zone);
+        }
+        return ids;
+    }
+
+    public Configuration configuration() {
+        return Configuration.of(cluster.layout().parameters());
+    }
+
+    /** Changes those that are not null, and returns once the cluster has recorded them. */
+    public Configuration configure(@Nullable Duration retention, @Nullable Long bucketBytes) {
+        AdminRequest.Configure.Builder change = AdminRequest.Configure.newBuilder();
+        if (retention != null) {
+            change.setRetentionMillis(retention.toMillis());
+        }
+        if (bucketBytes != null) {
+            change.setBucketBytes(bucketBytes);
+        }
+        return Configuration.of(configure(
+                change,
+                now -> (retention == null || now.getRetentionMillis() == retention.toMillis())
+                        && (bucketBytes == null || now.getBucketBytes() == bucketBytes)));
+    }
+
+    /** Puts off repair and balancing for this long from now. Zero ends that. Drains and removals go on. */
+    public void maintenance(Duration time) {
+        configure(
+                AdminRequest.Configure.newBuilder().setMaintenanceMillis(time.toMillis()),
+                now -> now.getMaintenanceMillis() == time.toMillis());
+    }
+
+    private Parameters configure(AdminRequest.Configure.Builder change, Predicate<Parameters> recorded) {
+        return cluster.patiently(() -> {
+            order(null, AdminRequest.newBuilder().setConfigure(change));
+            Parameters parameters = cluster.layout().parameters();
+            if (!recorded.test(parameters)) {
+                throw new UnavailableException("the control group has not yet recorded the change");
+            }
+            return parameters;
+        });
     }
 
     /** Starts to move everything off a live node. {@link #status} shows the progress. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -31,6 +32,8 @@ final class Diagnosis {
     private final Map<Integer, Integer> placedBuckets = new HashMap<>();
     private final Map<String, List<Integer>> outages = new LinkedHashMap<>();
     private final Map<String, List<Integer>> weaknesses = new LinkedHashMap<>();
+    private final Set<Integer> stopping;
+    private final Map<String, List<Integer>> objections = new LinkedHashMap<>();
     private int underReplicated;
     private int leaderless;
     private int moving;
@@ -38,13 +41,22 @@ final class Diagnosis {
     private int zonesMayFail = Integer.MAX_VALUE;
     private boolean majorityLost;
 
-    private Diagnosis(Survey survey) {
+    private Diagnosis(Survey survey, Set<Integer> stopping) {
+        this.stopping = stopping;
         this.survey = survey;
         this.layout = survey.layout();
     }
 
     static Status of(Survey survey) {
-        return new Diagnosis(survey).status();
+        return new Diagnosis(survey, Set.of()).status();
+    }
+
+    static List<String> reasonsNotToStop(Survey survey, Collection<Integer> nodes) {
+        Diagnosis diagnosis = new Diagnosis(survey, Set.copyOf(nodes));
+        diagnosis.status();
+        List<String> reasons = new ArrayList<>();
+        diagnosis.objections.forEach((objection, groups) -> reasons.add(name(groups) + ": " + objection));
+        return reasons;
     }
 
     private Status status() {
@@ -99,6 +111,7 @@ final class Diagnosis {
                 nodes,
                 problems,
                 holdups(),
+                layout.parameters().getMaintenanceMillis(),
                 counters);
     }
 
@@ -147,6 +160,9 @@ final class Diagnosis {
         if (Groups.isBucket(group)) {
             placement.getReplicasList().forEach(id -> placedBuckets.merge(id, 1, Integer::sum));
         }
+        if (!stopping.isEmpty()) {
+            examineStop(group, leader, voters, soundVoters);
+        }
         if (leader == 0) {
             leaderless++;
             note(outages, whyNoLeader(group, voters, down, unproven), group);
@@ -159,6 +175,24 @@ final class Diagnosis {
             note(weaknesses, "catching up on " + nodes(behind) + ". This needs no action.", group);
         } else if (tooFew) {
             note(weaknesses, "too few replicas. Add a node if this lasts.", group);
+        }
+    }
+
+    private void examineStop(int group, int leader, List<Integer> voters, List<Integer> sound) {
+        List<Integer> left = sound.stream().filter(id -> !stopping.contains(id)).toList();
+        List<Integer> missing = voters.stream()
+                .filter(id -> !left.contains(id) && !stopping.contains(id))
+                .toList();
+        if (left.size() <= voters.size() / 2) {
+            note(
+                    objections,
+                    missing.isEmpty()
+                            ? "no majority without these nodes."
+                            : "no majority, since " + nodes(missing)
+                                    + " can't count: down, catching up or with a bad disk.",
+                    group);
+        } else if (leader == 0) {
+            note(objections, "no leader just now.", group);
         }
     }
 
@@ -260,7 +294,7 @@ final class Diagnosis {
                 member.getRole().name().toLowerCase(Locale.ROOT),
                 member.getState().name().toLowerCase(Locale.ROOT),
                 answer != null,
-                answer == null ? "down" : NodeTrouble.name(answer),
+                answer == null ? "down" : NodeTrouble.name(member, answer),
                 answer != null ? info.getReplicaCount() : placedBuckets.getOrDefault(member.getId(), 0),
                 info.getLeaderCount(),
                 info.getBytes(),

@@ -17,6 +17,7 @@ import java.util.Map;
  * @param controlLeader a node id, or 0
  * @param problems what is wrong and what to do, in plain words
  * @param holdups the background work that stands still (clean-up, splits, repair, a drain), each with its cause
+ * @param maintenanceMillis for about how much longer repair and balancing are put off, or 0
  * @param counters the sums over the nodes that are up, since each one started
  */
 public record Status(
@@ -38,6 +39,7 @@ public record Status(
         List<Node> nodes,
         List<String> problems,
         List<String> holdups,
+        long maintenanceMillis,
         Map<String, Long> counters) {
 
     /** Requests that took one forward, took two, or were sent back because they needed a third. */
@@ -49,7 +51,7 @@ public record Status(
      * @param role any, control or relay
      * @param state what the placement table says: up, down or draining
      * @param up whether it answered just now
-     * @param trouble down, disk full or disk stuck; empty if there is none
+     * @param trouble down, disk full, disk stuck, flapping, or slow with a cause in brackets; empty if there is none
      * @param replicas of buckets; for a node that is not up, as the table has them
      */
     public record Node(

@@ -29,6 +29,8 @@ final class Peer {
     boolean foreign;
     /** The table says to route around it. */
     boolean down;
+    /** The table says that it should lead nothing. */
+    boolean impaired;
     /** It has been sent requests that ask for no answer. */
     boolean unconfirmed;
 

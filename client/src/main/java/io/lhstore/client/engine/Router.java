@@ -5,6 +5,7 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.Response;
@@ -88,17 +89,24 @@ final class Router {
 
     private @Nullable Peer inGroup(int group, int rotation) {
         Peer leader = rotation % DOUBT_LEADER_EVERY == DOUBT_LEADER_EVERY - 1 ? null : member(leader(group));
-        return leader != null && peers.usable(leader) ? leader : firstUsable(layout.replicas(group), rotation);
+        return leader != null && peers.usable(leader) && !(leader.impaired && rotation == 0)
+                ? leader
+                : firstUsable(layout.replicas(group), rotation);
     }
 
+    /** An impaired node has most likely given its groups to the next in the table, so it comes last. */
     private @Nullable Peer firstUsable(List<Integer> ids, int from) {
+        Peer impaired = null;
         for (int i = 0; i < ids.size(); i++) {
             Peer peer = member(ids.get((from + i) % ids.size()));
             if (peer != null && peers.usable(peer)) {
-                return peer;
+                if (!peer.impaired) {
+                    return peer;
+                }
+                impaired = peer;
             }
         }
-        return null;
+        return impaired;
     }
 
     /** Any node forwards, and its answer tells of a newer table. */
@@ -214,6 +222,7 @@ final class Router {
         for (Member member : layout.members()) {
             Peer peer = peers.at(member.getAddress());
             // In id order, so a node that took over a removed one's address has the last word.
+            peer.impaired = member.getImpairment() != Impairment.UNIMPAIRED;
             peer.down = member.getState() == Member.State.DOWN || member.getState() == Member.State.REMOVED;
             if (member.getState() == Member.State.REMOVED) {
                 retired.add(member.getAddress());

@@ -6,6 +6,7 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.Holdup;
+import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Parameters;
@@ -42,9 +43,13 @@ class DiagnosisTest {
     }
 
     private Status status() {
+        return Diagnosis.of(survey());
+    }
+
+    private Survey survey() {
         Map<String, NodeInfo> infos = new HashMap<>();
         nodes.forEach((id, info) -> infos.put("n" + id, info.build()));
-        return Diagnosis.of(new Survey(layout, Cluster.FULL, new Cluster.Answers(infos, Map.of())));
+        return new Survey(layout, Cluster.FULL, new Cluster.Answers(infos, Map.of()));
     }
 
     @Test
@@ -63,6 +68,33 @@ class DiagnosisTest {
         nodes.get(5).setDiskFull(true);
 
         assertThat(status().problems().get(0)).startsWith("bucket 0: taking only deletions");
+    }
+
+    @Test
+    void aNodeMayStopOnlyIfEveryGroupKeepsItsQuorum() {
+        assertThat(Diagnosis.reasonsNotToStop(survey(), List.of(1, 3))).isEmpty();
+        assertThat(Diagnosis.reasonsNotToStop(survey(), List.of(3, 4)))
+                .containsExactly("bucket 0: no majority without these nodes.");
+
+        nodes.remove(2);
+        assertThat(Diagnosis.reasonsNotToStop(survey(), List.of(3))).isEmpty();
+
+        nodes.get(4).addReplicas(NodeInfo.Replica.newBuilder().setProven(false));
+        assertThat(Diagnosis.reasonsNotToStop(survey(), List.of(3)))
+                .singleElement()
+                .asString()
+                .startsWith("bucket 0: no majority, since node 4");
+    }
+
+    @Test
+    void aSlowNodeIsNamedThoughTheClusterDoesItsJob() {
+        layout.apply(layout.since(1).toBuilder()
+                .setVersion(2)
+                .addMembers(nodes.get(4).getMember().toBuilder().setImpairment(Impairment.SLOW_DISK))
+                .build());
+
+        assertThat(status().healthy()).isTrue();
+        assertThat(status().problems()).singleElement().asString().startsWith("node 4 (n4) is slow");
     }
 
     @Test

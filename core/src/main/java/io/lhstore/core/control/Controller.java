@@ -44,6 +44,8 @@ public final class Controller {
     private final BulkLoadDetector bulkLoad = new BulkLoadDetector();
 
     private final Holdups holdups;
+    private final SlowNodes slowNodes;
+    private final Reconfiguration reconfiguration;
     private long oracleHeardAt;
     private long lastCallMillis;
     private long now;
@@ -69,6 +71,8 @@ public final class Controller {
         balancer = new Balancer(plan, ring, placer, splitter, tolerance);
         leaderBalancer = new LeaderBalancer(plan, ring, placer, splitter, tolerance);
         retirement = new Retirement(plan, roster);
+        slowNodes = new SlowNodes(roster, ring, settings);
+        reconfiguration = new Reconfiguration(layout.parameters());
         holdups = new Holdups(plan, roster, splitter, safePoint, settings);
         plan.index(BUCKETS_INDEXED_PER_TICK);
     }
@@ -78,6 +82,7 @@ public final class Controller {
         advanceClock(nowMillis);
         boolean tooOld = FeatureLevel.of(report.getMember().getFeatureLevel()) < layout.featureLevel();
         if (!tooOld && roster.hear(report, now)) {
+            slowNodes.hear(roster.get(report.getMember().getId()), report.getVitals());
             safePoint.hearCollectable(report.getCollectable());
             for (GroupFact fact : report.getGroupsList()) {
                 if (fact.getGroup() == Groups.ORACLE) {
@@ -104,10 +109,14 @@ public final class Controller {
         return holdups.all();
     }
 
-    /** Drain, undrain and remove. OK means that a coming change will show it, unless this leader is deposed first. */
+    /** An operator's order. OK means that a coming change will show it, unless this leader is deposed first. */
     public Response.Builder onAdmin(AdminRequest request) {
         if (!plan.ready()) {
             return Response.newBuilder().setCode(Response.Code.RETRY).setDetail("the control group has a new leader");
+        }
+        if (request.hasConfigure()) {
+            reconfiguration.change(request.getConfigure(), now);
+            return Response.newBuilder();
         }
         String objection = retirement.grant(request);
         return objection == null
@@ -125,8 +134,10 @@ public final class Controller {
                 + (long) (PASS_MILLIS_PER_NODE * ring.hosts().size());
         nextPass = now + passMillis;
         plan.begin(now);
-        roster.review(now);
+        reconfiguration.countDown(now);
+        roster.review(now, reconfiguration.isInMaintenance());
         if (layout.featureLevel() >= 2) {
+            slowNodes.review(now);
             roster.publishImpairments();
         }
         if (ring.review(roster.all()) || roster.hasChanges()) {
@@ -147,6 +158,9 @@ public final class Controller {
     private void place() {
         systemGroups.order();
         repair.order();
+        if (reconfiguration.isInMaintenance()) {
+            return;
+        }
         // A new leader that balanced on the first few sizes would see the other nodes as empty.
         if (plan.allMeasured() || now >= settings.get(Setting.REPAIR_MILLIS)) {
             List<NodeLoad> live =
@@ -164,6 +178,7 @@ public final class Controller {
         int featureLevel = Math.max(layout.featureLevel(), roster.featureLevel());
         if (members.isEmpty()
                 && plan.changes().isEmpty()
+                && reconfiguration.parameters().equals(layout.parameters())
                 && featureLevel == layout.featureLevel()
                 && safePoint.fence() == layout.fence()
                 && safePoint.safe() == layout.safePoint()) {
@@ -176,7 +191,7 @@ public final class Controller {
                 .setFeatureLevel(featureLevel)
                 .setFence(safePoint.fence())
                 .setSafePoint(safePoint.safe())
-                .setParameters(layout.parameters())
+                .setParameters(reconfiguration.parameters())
                 .addAllMembers(members)
                 .addAllPlacements(plan.changes())
                 .build();

@@ -13,9 +13,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,11 +66,20 @@ final class Holdups {
         if (splitter.wanted() > plan.image()) {
             watch(Work.SPLITS, 0, plan.image(), this::whyNoSplit);
         }
+        Map<String, List<NodeLoad>> reprieved = new TreeMap<>();
         for (NodeLoad host : roster.all()) {
             if (!host.removed() && (host.retired() || host.member.getLost())) {
                 watchEvacuation(host);
+            } else if (host.reprieve != null && !host.buckets.isEmpty()) {
+                reprieved.computeIfAbsent(host.reprieve, _ -> new ArrayList<>()).add(host);
             }
         }
+        reprieved.forEach((reason, hosts) -> watch(
+                Work.REPAIR,
+                hosts.getFirst().id,
+                0,
+                () -> reason + ", so the replicas of " + name(hosts, _ -> true)
+                        + " stay. `lhstore node remove` rebuilds a node's replicas at once"));
     }
 
     private void watch(Work work, int node, long mark, Supplier<String> cause) {
@@ -175,10 +184,10 @@ final class Holdups {
     }
 
     private static String name(List<NodeLoad> hosts, Predicate<NodeLoad> test) {
-        return hosts.stream()
-                .filter(test)
-                .limit(NODES_NAMED)
-                .map(host -> "node " + host.id)
-                .collect(Collectors.joining(" and "));
+        List<String> names =
+                hosts.stream().filter(test).map(host -> "node " + host.id).toList();
+        return names.size() <= NODES_NAMED
+                ? String.join(" and ", names)
+                : String.join(", ", names.subList(0, NODES_NAMED)) + " and " + (names.size() - NODES_NAMED) + " more";
     }
 }

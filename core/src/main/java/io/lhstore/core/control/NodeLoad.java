@@ -1,11 +1,13 @@
 package io.lhstore.core.control;
 
+import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A member as the controller sees it: what it last reported, and its load once every ordered move has finished. */
 final class NodeLoad {
@@ -24,7 +26,16 @@ final class NodeLoad {
     /** When it was last heard from with a disk that could take writes. */
     long soundAt;
 
-    Impairment impairment;
+    /** By its own word. */
+    Impairment diskTrouble = Impairment.UNIMPAIRED;
+    /** By the word of its peers. */
+    Impairment slowness = Impairment.UNIMPAIRED;
+
+    final Absences absences;
+    /** Why its repair is put off, or null. */
+    @Nullable
+    String reprieve;
+
     boolean diskTight;
     /** A move to it got stuck, so it is not tried again before this time. */
     long shunnedUntil;
@@ -43,10 +54,15 @@ final class NodeLoad {
     int movesIn;
     int movesOut;
 
-    NodeLoad(Member member) {
+    NodeLoad(Member member, Settings settings) {
         this.id = member.getId();
         this.member = member;
-        impairment = member.getImpairment();
+        absences = new Absences(settings, member.getImpairment() == Impairment.FLAPPING);
+        switch (member.getImpairment()) {
+            case DISK_FULL, DISK_STUCK -> diskTrouble = member.getImpairment();
+            case SLOW_CPU, SLOW_DISK, SLOW_NETWORK -> slowness = member.getImpairment();
+            case UNIMPAIRED, FLAPPING, UNRECOGNIZED -> {}
+        }
     }
 
     void shun(long until) {
@@ -54,9 +70,17 @@ final class NodeLoad {
         shunnedUntil = until;
     }
 
+    /** The gravest that it has. */
+    Impairment impairment() {
+        if (diskTrouble != Impairment.UNIMPAIRED) {
+            return diskTrouble;
+        }
+        return absences.isFlapping() ? Impairment.FLAPPING : slowness;
+    }
+
     /** Whether it should lead anything. */
     boolean fit() {
-        return live && impairment == Impairment.UNIMPAIRED;
+        return live && impairment() == Impairment.UNIMPAIRED;
     }
 
     boolean welcoming() {
@@ -78,7 +102,7 @@ final class NodeLoad {
     }
 
     boolean takesBuckets() {
-        return keepsBuckets() && fit() && !diskTight;
+        return keepsBuckets() && live && diskTrouble == Impairment.UNIMPAIRED && !diskTight && !absences.isFlapping();
     }
 
     boolean sharesMachine(NodeLoad other) {

@@ -11,7 +11,10 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,10 +29,12 @@ final class Roster {
     private final Map<Integer, Member> changed = new TreeMap<>();
     private final long downMillis;
     private final long repairMillis;
+    private final Settings settings;
     private long oldestView;
 
     /** The controller's time starts at 0, and every member that the table calls up gets the benefit of the doubt. */
     Roster(Collection<Member> members, Settings settings) {
+        this.settings = settings;
         downMillis = settings.get(Setting.DOWN_MILLIS);
         repairMillis = settings.get(Setting.REPAIR_MILLIS);
         for (Member member : members) {
@@ -39,11 +44,13 @@ final class Roster {
             host.heardAt = -silence;
             host.soundAt = -(member.getLost() ? downMillis + repairMillis : silence);
         }
-        review(0);
+        for (NodeLoad host : hosts) {
+            host.live = -host.heardAt < downMillis && !host.removed();
+        }
     }
 
     private NodeLoad add(Member member) {
-        NodeLoad host = new NodeLoad(member);
+        NodeLoad host = new NodeLoad(member, settings);
         hosts.add(host);
         if (!host.removed()) {
             byAddress.put(member.getAddress(), host);
@@ -86,11 +93,12 @@ final class Roster {
         if (host == null || host.id != sender.getId()) {
             return false;
         }
+        host.absences.heard(now - host.heardAt, now);
         host.heardAt = now;
         host.oldestView = report.getOldestView();
         host.diskTight = report.getVitals().getDiskTight();
-        host.impairment = impairment(report);
-        if (host.impairment == Impairment.UNIMPAIRED) {
+        host.diskTrouble = diskTrouble(report);
+        if (host.diskTrouble == Impairment.UNIMPAIRED) {
             host.soundAt = now;
         }
         Member described = host.member.toBuilder()
@@ -106,7 +114,7 @@ final class Roster {
         return true;
     }
 
-    private static Impairment impairment(Report report) {
+    private static Impairment diskTrouble(Report report) {
         if (report.getDiskFull()) {
             return Impairment.DISK_FULL;
         }
@@ -116,21 +124,24 @@ final class Roster {
     /** Nodes below feature level 2 would not follow these, and would hand groups back. */
     void publishImpairments() {
         for (NodeLoad host : hosts) {
-            if (host.impairment != host.member.getImpairment() && !host.removed()) {
+            if (host.impairment() != host.member.getImpairment() && !host.removed()) {
                 edit(
                         host,
-                        host.member.toBuilder().setImpairment(host.impairment).build());
+                        host.member.toBuilder().setImpairment(host.impairment()).build());
             }
         }
     }
 
-    void review(long now) {
+    void review(long now, boolean maintenance) {
         oldestView = Long.MAX_VALUE;
+        Set<String> darkZones = darkZones(now);
         for (NodeLoad host : hosts) {
             long silence = now - host.heardAt;
             host.live = silence < downMillis && !host.removed();
             host.shunned = now < host.shunnedUntil;
-            boolean lost = now - host.soundAt >= downMillis + repairMillis;
+            boolean overdue = now - host.soundAt + host.absences.heldAgainstMillis() >= downMillis + repairMillis;
+            host.reprieve = overdue ? reprieve(host, silence, maintenance, darkZones) : null;
+            boolean lost = overdue && host.reprieve == null;
             if (lost != host.member.getLost() && !host.removed()) {
                 edit(host, host.member.toBuilder().setLost(lost).build());
             }
@@ -143,6 +154,32 @@ final class Roster {
                 setState(host, host.live ? Member.State.DRAINING : Member.State.DOWN);
             }
         }
+    }
+
+    private @Nullable String reprieve(NodeLoad host, long silence, boolean maintenance, Set<String> darkZones) {
+        if (maintenance) {
+            return "maintenance is on";
+        }
+        return !host.live
+                        && !host.member.getLost()
+                        && darkZones.contains(host.member.getZone())
+                        && silence < settings.get(Setting.ZONE_REPAIR_MILLIS)
+                ? "most of zone " + host.member.getZone() + " is down, and is waited for"
+                : null;
+    }
+
+    /** The zones that have lost several nodes, and most of those that they have. */
+    private Set<String> darkZones(long now) {
+        Predicate<NodeLoad> silent = host -> now - host.heardAt >= downMillis;
+        List<NodeLoad> staying = hosts.stream().filter(host -> !host.retired()).toList();
+        if (staying.stream().filter(silent).count() < 2) {
+            return Set.of();
+        }
+        Map<String, List<NodeLoad>> zones =
+                staying.stream().collect(Collectors.groupingBy(host -> host.member.getZone()));
+        boolean several = zones.size() > 1;
+        zones.values().removeIf(zone -> zone.stream().filter(silent).count() <= Math.max(1, zone.size() / 2));
+        return several ? zones.keySet() : Set.of();
     }
 
     /** No live node routes, or has a forwarded request in flight, under an older table than this. */

@@ -11,7 +11,8 @@ import java.util.BitSet;
 final class SafePoint {
     private static final long LONGEST_ROUND_MILLIS = 60_000;
 
-    private final long roundMillis;
+    private final Layout layout;
+    private final long shortestRoundMillis;
     /** The table's buckets, at the table's levels, that are clean at the fence. They never overlap. */
     private final BitSet clean = new BitSet();
 
@@ -24,9 +25,14 @@ final class SafePoint {
     SafePoint(Layout layout, Settings settings) {
         fence = layout.fence();
         safe = layout.safePoint();
-        // A round costs every bucket a log entry, so it is only as frequent as the retention time makes worthwhile.
+        this.layout = layout;
+        shortestRoundMillis = settings.get(Setting.FENCE_MILLIS);
+    }
+
+    /** A round costs every bucket a log entry, so it is only as frequent as the retention time makes worthwhile. */
+    private long roundMillis() {
         long eighth = layout.parameters().getRetentionMillis() / 8;
-        roundMillis = Math.max(settings.get(Setting.FENCE_MILLIS), Math.min(eighth, LONGEST_ROUND_MILLIS));
+        return Math.max(shortestRoundMillis, Math.min(eighth, LONGEST_ROUND_MILLIS));
     }
 
     void hearCollectable(long timestamp) {
@@ -59,7 +65,7 @@ final class SafePoint {
         if (cleanCount == bucketCount) {
             safe = fence;
         }
-        if (safe == fence && collectable > fence && now - raisedAt >= roundMillis) {
+        if (safe == fence && collectable > fence && now - raisedAt >= roundMillis()) {
             fence = collectable;
             raisedAt = now;
             clean.clear();

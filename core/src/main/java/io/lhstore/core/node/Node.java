@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.control.ControlGroup;
 import io.lhstore.core.io.Environment;
+import io.lhstore.core.io.ProcessView;
 import io.lhstore.core.oracle.Oracle;
 import io.lhstore.core.oracle.OracleWatch;
 import io.lhstore.core.replica.Machine;
@@ -47,6 +48,7 @@ public final class Node {
     private final Reporter reporter;
     private final Checkpoints checkpoints;
     private final Upkeep upkeep;
+    private final Activities activities;
     private final LockMemory lockMemory;
 
     /**
@@ -71,6 +73,7 @@ public final class Node {
         checkpoints = new Checkpoints(context, environment, replicas, membership);
         upkeep = new Upkeep(context, replicas, environment.log());
         lockMemory = new LockMemory(context, replicas);
+        activities = new Activities(context, replicas);
         checkpoints.recover();
         if (settings.isOn(Setting.TRUST_DISK)) {
             trustDisk(false);
@@ -133,6 +136,10 @@ public final class Node {
         return context.hurry.isOn() || context.peers.anyHurried(context.now());
     }
 
+    public void setProcess(ProcessView process) {
+        activities.setProcess(process);
+    }
+
     public NodeInfo inspect(Request.Inspect what) {
         NodeInfo.Builder info = NodeInfo.newBuilder()
                 .setMember(membership.self())
@@ -145,6 +152,9 @@ public final class Node {
                 .setSafePoint(context.safePoint())
                 .putAllCounters(context.counters.byName());
         Inspection.describe(replicas, what, info);
+        if (what.getActivity() != 0) {
+            info.setActivity(activities.describe(what.getActivity()));
+        }
         return info.build();
     }
 
@@ -171,6 +181,7 @@ public final class Node {
                 case REPORT -> reporter.onReport(message.getReport());
                 case DIRECTIVE -> reporter.onDirective(message.getDirective());
                 case SNAPSHOT_PART -> replicas.receive(from, message.getSnapshotPart(), context.disk.isFull());
+                case PROBE -> reporter.onProbe(from, message.getProbe());
                 case SNAPSHOT_ACK -> replicas.receive(message.getSnapshotAck());
                 case JOIN, WELCOME, PLEDGE_REQUEST, PLEDGE, KIND_NOT_SET -> {}
             }
@@ -182,6 +193,9 @@ public final class Node {
                 ? refusal(Code.WRONG_CLUSTER, "this node belongs to another cluster")
                 : answerForThisNode(request);
         if (response == null) {
+            if (request.getTimestamps().getOldestOpen() > 0) {
+                activities.noteSnapshot(connection, request.getTimestamps().getOldestOpen());
+            }
             router.fromClient(connection, request);
         } else if (request.getId() != 0) {
             context.outbox.reply(

@@ -16,12 +16,13 @@ import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.wire.Condition;
 import io.lhstore.protocol.wire.Directive;
 import io.lhstore.protocol.wire.GroupFact;
+import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.LogPoint;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Placement;
+import io.lhstore.protocol.wire.Probe;
 import io.lhstore.protocol.wire.Report;
-import io.lhstore.protocol.wire.Vitals;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ final class Reporter {
     private final Membership membership;
     private final Directory directory;
     private final Router router;
+    private final Probes probes;
     private final Period period;
     private final Map<Integer, GroupFact> told = new HashMap<>();
     private long controlTerm;
@@ -53,10 +55,16 @@ final class Reporter {
         this.membership = membership;
         this.directory = directory;
         this.router = router;
+        probes = new Probes(context, replicas);
         period = context.every(Setting.REPORT_MILLIS);
     }
 
+    void onProbe(int from, Probe probe) {
+        probes.receive(from, probe);
+    }
+
     void tick() {
+        probes.tick();
         if (!period.isDue()) {
             return;
         }
@@ -76,8 +84,10 @@ final class Reporter {
         ControlService control = control();
         boolean controlSilent =
                 unanswered * context.settings.get(Setting.REPORT_MILLIS) > context.settings.get(Setting.DOWN_MILLIS);
+        Member self = context.layout.member(context.self());
         return Condition.newBuilder()
                 .setDiskStuck(context.disk.isStuck())
+                .setImpairment(self == null ? Impairment.UNIMPAIRED : self.getImpairment())
                 .setControlSilent(controlSilent)
                 .setOracleSilent(oracleSilent && !controlSilent)
                 .addAllHoldups(control == null ? List.of() : control.holdups())
@@ -164,8 +174,7 @@ final class Reporter {
                 .setTableVersion(context.layout.version())
                 .setOldestView(router.oldestView())
                 .setDiskFull(context.disk.isFull())
-                .setVitals(
-                        Vitals.newBuilder().setDiskStuck(context.disk.isStuck()).setDiskTight(context.disk.isTight()));
+                .setVitals(probes.report().setDiskStuck(context.disk.isStuck()).setDiskTight(context.disk.isTight()));
         for (Replica replica : replicas.all()) {
             report.setBytes(report.getBytes() + replica.bytes());
             Machine machine = replica.machine();

@@ -29,6 +29,7 @@ public final class Context {
     public final Fitness fitness = new Fitness(this);
     public final DiskWatch disk;
     public final Hurry hurry;
+    public final HotRows hotRows;
     public final Outbox outbox;
     public final SharedLog log;
     public final SharedRows rows;
@@ -42,6 +43,7 @@ public final class Context {
         random = environment.random();
         clock = new Clock(settings.get(Setting.HEARTBEAT_MILLIS));
         hurry = new Hurry(clock);
+        hotRows = new HotRows(clock);
         outbox = new Outbox(environment.network(), layout, counters, settings);
         disk = new DiskWatch(environment.workers(), clock, settings);
         Environment watched = environment.with(disk);

@@ -17,6 +17,10 @@ public final class Counters {
         counts[counter.ordinal()] += amount;
     }
 
+    public long get(Counter counter) {
+        return counts[counter.ordinal()];
+    }
+
     public Map<String, Long> byName() {
         Map<String, Long> byName = new LinkedHashMap<>();
         for (Counter counter : Counter.values()) {

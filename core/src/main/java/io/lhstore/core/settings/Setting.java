@@ -49,6 +49,12 @@ public enum Setting {
     DOWN_MILLIS(3000),
     /** The replicas of a node that stays down this long are rebuilt elsewhere. */
     REPAIR_MILLIS(30_000),
+    /** The same while most of its zone is down, since a zone tends to come back, and is a great deal to copy. */
+    ZONE_REPAIR_MILLIS(3600_000),
+    /** A node is slow only if its peers wait this much longer for it on average, and not just longer than for others. */
+    SLOW_MILLIS(8),
+    /** A slow node leads again after it has kept up for this long. Each relapse doubles the time. */
+    PROBATION_MILLIS(20_000),
     /** The file splits when its buckets are this full on average. */
     LOAD_FACTOR_PERCENT(80),
     /** A young file splits early, until each node can lead this many buckets. */

@@ -41,6 +41,7 @@ final class Gets {
 
     void serve(Call call) {
         context.count(Counter.READS);
+        context.hotRows.reads().count(call.request().getKey());
         Get get = new Get(call);
         marks.get(get.key, get.snapshot);
         if (lease.covers(get.snapshot)) {

@@ -30,6 +30,7 @@ final class Prewrites {
 
     void serve(Call call) {
         context.count(Counter.PREWRITES);
+        context.hotRows.writes().count(call.request().getKey());
         if (isAdmitted(call)) {
             Cell cell = cells.obtain(call.request().getKey());
             attempt(call, cell, false);
@@ -123,6 +124,7 @@ final class Prewrites {
 
     private void refuse(Call call) {
         context.count(Counter.CONFLICTS);
+        context.hotRows.conflicts().count(call.request().getKey());
         call.reply(Code.CONFLICT);
     }
 }

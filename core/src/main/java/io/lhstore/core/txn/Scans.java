@@ -60,6 +60,7 @@ public final class Scans {
 
     void serve(Call call) {
         context.count(Counter.SCANS);
+        context.hotRows.reads().count(call.request().getKey());
         long snapshot = call.request().getTimestamp();
         marks.scan(call.request().getScan().getPrefix(), snapshot);
         long lastLock = cells.lastLockNumber();

@@ -63,6 +63,9 @@ final class Turns {
         if (call.request().getTurn().getRelease()) {
             call.reply(Code.OK);
         } else {
+            if (cell.lock != null || isContended(cell)) {
+                context.hotRows.conflicts().count(cell.key);
+            }
             queue.waiting.put(ticket, new Waiter(call, queue.grant));
             cell.wanted |= cell.lock != null;
         }

@@ -1,44 +1,50 @@
 package io.lhstore.server.monitor;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Admin;
 import io.lhstore.client.admin.Status;
-import io.prometheus.metrics.model.snapshots.ClassicHistogramBucket;
+import io.lhstore.client.admin.Top;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The data behind the console page. The node asks the cluster as any client would, and only while somebody looks. */
 final class Console implements AutoCloseable {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final int LOCKS = 10;
+    private static final int HOT_ROWS = 5;
     private static final int MOVES = 2000;
     /** Every view asks every node, so viewers share one. */
     private static final long FRESH_NANOS = Duration.ofSeconds(1).toNanos();
 
-    record View(long millis, Status status, Latency latency, List<Move> moves, List<Lock> locks) {}
+    record View(
+            long millis,
+            Status status,
+            Top.Latency latency,
+            List<Top.Node> load,
+            List<HotRow> rows,
+            List<Move> moves,
+            List<Lock> locks) {}
 
-    /** One more count than bounds, which are in seconds. */
-    record Latency(List<Double> bounds, List<Long> counts) {}
+    record HotRow(String kind, String row, double perSecond) {}
 
     record Move(int bucket, List<Integer> from, List<Integer> to) {}
 
     record Lock(String key, String primary, long ageMillis, int bucket) {}
 
-    private final Metrics metrics;
     private final Supplier<Store> connect;
     private volatile @Nullable Store store;
     private byte[] json = {};
     private long madeAt = System.nanoTime() - FRESH_NANOS;
 
-    Console(Metrics metrics, Supplier<Store> connect) {
-        this.metrics = metrics;
+    Console(Supplier<Store> connect) {
         this.connect = connect;
     }
 
@@ -68,18 +74,16 @@ final class Console implements AutoCloseable {
                 .map(lock ->
                         new Lock(lock.key().toString(), lock.primary().toString(), lock.ageMillis(), lock.bucket()))
                 .toList();
-        return new View(millis, status, latency(), moves, locks);
+        Top top = admin.top(HOT_ROWS);
+        List<HotRow> rows = Stream.of(
+                        hot("conflicts", top.conflicts()), hot("writes", top.writes()), hot("reads", top.reads()))
+                .flatMap(kind -> kind)
+                .toList();
+        return new View(millis, status, top.latency(), top.nodes(), rows, moves, locks);
     }
 
-    private Latency latency() {
-        SortedMap<Double, Long> counts = new TreeMap<>();
-        for (var operation : metrics.requestTimes().getDataPoints()) {
-            for (ClassicHistogramBucket bin : operation.getClassicBuckets()) {
-                counts.merge(bin.getUpperBound(), bin.getCount(), Long::sum);
-            }
-        }
-        return new Latency(
-                List.copyOf(counts.headMap(Double.POSITIVE_INFINITY).keySet()), List.copyOf(counts.values()));
+    private static Stream<HotRow> hot(String kind, List<Top.Row> rows) {
+        return rows.stream().map(row -> new HotRow(kind, new String(row.key().row(), UTF_8), row.perSecond()));
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.lhstore.server.monitor;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.protocol.wire.Condition;
 import io.lhstore.protocol.wire.Holdup;
+import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request.OperationCase;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
@@ -65,6 +66,10 @@ public final class Metrics {
         series.observe(Unit.nanosToSeconds(nanos));
     }
 
+    double busySeconds() {
+        return turns.collect().getDataPoints().getFirst().getSum();
+    }
+
     HistogramSnapshot requestTimes() {
         return requests.collect();
     }
@@ -83,6 +88,7 @@ public final class Metrics {
         figures.put("log_retained_bytes", node.getLogBytes());
         figures.put("disk_full", node.getDiskFull() ? 1 : 0);
         figures.put("disk_stuck", node.getCondition().getDiskStuck() ? 1 : 0);
+        figures.put("impaired", node.getCondition().getImpairment() == Impairment.UNIMPAIRED ? 0 : 1);
         figures.put("table_version", node.getTableVersion());
         figures.put("loop_stalls_total", stalls.sum());
         addProcess(figures);

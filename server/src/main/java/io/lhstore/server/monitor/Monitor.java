@@ -52,7 +52,7 @@ public final class Monitor implements AutoCloseable {
     public Monitor(Metrics metrics, Supplier<Readings> readings, Supplier<Store> client, InetSocketAddress listen) {
         this.metrics = metrics;
         this.readings = readings;
-        this.console = new Console(metrics, client);
+        this.console = new Console(client);
         this.listen = listen;
     }
 

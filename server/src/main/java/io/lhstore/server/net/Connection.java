@@ -130,6 +130,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     /** Once a second. */
+    String remoteAddress() {
+        return String.valueOf(channel.remoteAddress()).replaceFirst(".*/", "");
+    }
+
     void sweep() {
         // While this node is not reading, the silence is not the other side's.
         sweepsSinceRead += channel.config().isAutoRead() ? 1 : 0;

@@ -110,6 +110,12 @@ public final class NettyNetwork implements Network {
         toClients.flush();
     }
 
+    /** The address of the client on that connection. */
+    public String caller(long connection) {
+        Connection open = connections.get(connection);
+        return open == null ? "a client that has gone" : open.remoteAddress();
+    }
+
     public Map<String, Long> metrics() {
         return traffic.metrics(connections.size());
     }

@@ -2,7 +2,9 @@
 const PERIOD_MILLIS = 2000;
 const POINTS = 90;
 const MOST_CELLS = 1024;
-const COLOURS = ['first', 'second'];
+const MOST_NODES = 12;
+const MOST_PROBLEMS = 6;
+const COLOURS = ['first', 'second', 'third'];
 
 const byId = id => document.getElementById(id);
 const number = value => value.toLocaleString('en', { maximumFractionDigits: value < 10 ? 2 : 0 });
@@ -42,8 +44,8 @@ function chart(id, names, point) {
       svg('text', { x: 44, y: y(value) + 4, 'text-anchor': 'end' }, number(value))]),
     svg('text', { x: 50, y: 128 }, `${POINTS * PERIOD_MILLIS / 60000} minutes ago`),
     svg('text', { x: 600, y: 128, 'text-anchor': 'end' }, 'now'),
-    ...COLOURS.map((colour, line) =>
-      svg('polyline', { class: colour, points: points.map((p, i) => `${x(i)},${y(p[line])}`).join(' ') })));
+    ...names.map((_, line) =>
+      svg('polyline', { class: COLOURS[line], points: points.map((p, i) => `${x(i)},${y(p[line])}`).join(' ') })));
   byId(`${id}-now`).replaceChildren(
     ...names.map((name, line) => html('span', { class: COLOURS[line] }, `${name} ${number(point[line])}`)));
 }
@@ -65,7 +67,8 @@ function drawRates(before, now) {
   const answering = view => view.status.nodes.filter(node => node.up).map(node => node.id).join();
   if (seconds <= 0 || answering(before) !== answering(now)) return;
   const rate = name => Math.max(0, now.status.counters[name] - before.status.counters[name]) / seconds;
-  chart('throughput', ['commits', 'reads'], [rate('commits'), rate('reads')]);
+  chart('throughput', ['commits', 'reads', 'conflicts and turns'],
+    [rate('commits'), rate('reads'), rate('conflicts') + rate('turns')]);
   const counts = now.latency.counts.map((count, i) => Math.max(0, count - (before.latency.counts[i] ?? 0)));
   chart('latency', ['median', 'p99'], [0.5, 0.99].map(q => 1000 * quantile(q, now.latency.bounds, counts)));
 }
@@ -88,7 +91,32 @@ function drawFile({ status: { level, splitPointer, buckets }, moves, locks }) {
 
 function drawHealth(text, good, problems) {
   filled(byId('health'), { class: good ? 'good' : 'bad' }, []).textContent = text;
-  byId('problems').replaceChildren(...problems.map(problem => html('li', {}, problem)));
+  const more = problems.length > MOST_PROBLEMS ? [`and ${problems.length - MOST_PROBLEMS} more: see lhstore status --json`] : [];
+  byId('problems').replaceChildren(...[...problems.slice(0, MOST_PROBLEMS), ...more].map(text => html('li', {}, text)));
+}
+
+function drawNodes({ status, load }) {
+  const loads = new Map(load.map(node => [node.id, node]));
+  const nodes = status.nodes.map(node => ({ busy: 0, reads: 0, writes: 0, conflicts: 0, ...loads.get(node.id), ...node }));
+  const percent = node => `${Math.round(100 * node.busy)}%`;
+  const many = nodes.length > MOST_NODES;
+  byId('heat').replaceChildren(...(many ? nodes : []).map(node => {
+    const cell = html('i', {
+      class: `cell ${node.trouble ? 'troubled' : ''}`,
+      title: `node ${node.id} (${node.address}): ${node.trouble || `${percent(node)} busy`}`,
+    });
+    if (!node.trouble) cell.style.background = `color-mix(in srgb, var(--first) ${percent(node)}, var(--line))`;
+    return cell;
+  }));
+  const unusual = node => (node.trouble ? 2 : node.state === 'up' ? 0 : 1);
+  nodes.sort((a, b) => unusual(b) - unusual(a) || (many && b.busy - a.busy) || a.id - b.id);
+  byId('nodes-shown').textContent =
+    many ? `a square for each, red in trouble and darker when busier; below, those in trouble and the busiest` : '';
+  table('nodes', nodes.slice(0, MOST_NODES).map(node => [
+    node.id, node.address, node.zone,
+    html('span', { class: node.trouble ? 'bad' : 'good' }, node.trouble || node.state),
+    html('span', {}, html('meter', { value: node.busy, high: 0.8, optimum: 0 }), percent(node)),
+    ...[node.reads, node.writes, node.conflicts, node.replicas, node.leaders].map(number), size(node.bytes)]));
 }
 
 function draw(view) {
@@ -98,12 +126,13 @@ function draw(view) {
     `${status.nodes.filter(node => node.up).length} of ${status.nodes.length} nodes up`,
     `${status.mayFail} more may fail`,
     `${size(sum(status.nodes.map(node => node.bytes)))} with replicas`,
-    `${number(status.locks)} locks`].join(' · ');
+    `${number(status.locks)} locks`,
+    ...(status.maintenanceMillis ? ['in maintenance'] : [])].join(' · ');
   drawFile(view);
-  table('nodes', status.nodes.map(node => [
-    node.id, node.address, node.machine, node.zone,
-    html('span', { class: node.trouble ? 'bad' : 'good' }, node.trouble || node.state),
-    number(node.replicas), number(node.leaders), size(node.bytes)]));
+  drawNodes(view);
+  ['conflicts', 'writes', 'reads'].forEach(kind => table(`hot-${kind}`, view.rows
+    .filter(hot => hot.kind === kind)
+    .map(hot => [number(hot.perSecond), html('span', { title: hot.row }, hot.row)])));
   table('moves', view.moves.slice(0, 10).map(move => [move.bucket, move.from.join(', '), move.to.join(', ')]));
   table('locks', view.locks.map(lock => [`${number(lock.ageMillis)} ms`, lock.bucket, lock.key, lock.primary]));
 }

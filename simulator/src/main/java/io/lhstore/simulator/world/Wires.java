@@ -49,11 +49,14 @@ public final class Wires {
         }
     }
 
+    private record Delay(Port from, long micros, double chance) {}
+
     private final World world;
     private final Dice dice;
     private final List<Port> ports = new ArrayList<>();
     private final Map<String, Port> byAddress = new HashMap<>();
     private final List<Cut> cuts = new ArrayList<>();
+    private final List<Delay> delays = new ArrayList<>();
     private final List<Tap> taps = new ArrayList<>();
     private Weather weather = Weather.CALM;
 
@@ -83,6 +86,13 @@ public final class Wires {
         to.forEach(port -> cut.to.add(port.number));
         cuts.add(cut);
         return cut;
+    }
+
+    /** Each frame from the port is this much later, with that chance. Returns what ends it. */
+    public Runnable delay(Port from, long micros, double chance) {
+        Delay delay = new Delay(from, micros, chance);
+        delays.add(delay);
+        return () -> delays.remove(delay);
     }
 
     public void tap(Tap tap) {
@@ -126,9 +136,17 @@ public final class Wires {
             world.trace(to.endpoint.name(), () -> "LOST from " + from.endpoint.name() + " " + FrameText.of(frame));
         } else {
             do {
-                world.after(weather.latency.draw(dice), () -> inject(from, to, frame));
+                world.after(weather.latency.draw(dice) + delayOf(from), () -> inject(from, to, frame));
             } while (dice.chance(weather.duplication));
         }
+    }
+
+    private long delayOf(Port from) {
+        long micros = 0;
+        for (Delay delay : delays) {
+            micros += delay.from.equals(from) && dice.chance(delay.chance) ? delay.micros : 0;
+        }
+        return micros;
     }
 
     private @Nullable Cut cutBetween(Port from, Port to) {

@@ -77,6 +77,51 @@ class ControllerTest {
         assertThat(cluster.file.buckets()).allMatch(group -> group.voters.size() == 3);
     }
 
+    private void configure(AdminRequest.Configure.Builder change) {
+        assertThat(cluster.admin(AdminRequest.newBuilder().setConfigure(change)).getCode())
+                .isEqualTo(Response.Code.OK);
+    }
+
+    @Test
+    void maintenancePutsOffRepairAndBalancingAndEndsByItselfAcrossAFailover() {
+        start(6, 64, 1);
+        long before = held(6);
+        configure(AdminRequest.Configure.newBuilder().setMaintenanceMillis(120_000));
+        cluster.setAlive(6, false);
+        growTo(7);
+        cluster.run(60_000);
+        cluster.failOver();
+        cluster.run(55_000);
+        assertThat(held(6)).isEqualTo(before);
+        assertThat(held(7)).isZero();
+
+        assertThat(cluster.runUntil(() -> held(6) == 0 && held(7) > 0, 30_000)).isPositive();
+        assertThat(cluster.layout.parameters().getMaintenanceMillis()).isZero();
+    }
+
+    @Test
+    void aZoneThatGoesIsWaitedForUnlessItsNodesAreGivenUp() {
+        zones = 3;
+        start(9, 64, 1);
+        List.of(3, 6, 9).forEach(id -> cluster.setAlive(id, false));
+        cluster.run(600_000);
+        assertThat(held(3) + held(6) + held(9)).isGreaterThanOrEqualTo(64);
+
+        assertThat(remove(3).getCode()).isEqualTo(Response.Code.OK);
+        assertThat(cluster.runUntil(() -> held(3) == 0, 60_000)).isPositive();
+        assertThat(held(6)).isPositive();
+        assertThat(cluster.runUntil(() -> held(6) + held(9) == 0, 3_100_000)).isPositive();
+    }
+
+    @Test
+    void aSmallerBucketSizeSplitsTheFile() {
+        start(5, 64, 1);
+        configure(AdminRequest.Configure.newBuilder().setBucketBytes(BUCKET / 4));
+        settle();
+
+        assertThat(cluster.layout.buckets()).isBetween(240, 256);
+    }
+
     @Test
     void oneBucketBecomesTwoThousandWithinAMinute() {
         start(5, 1, 1);

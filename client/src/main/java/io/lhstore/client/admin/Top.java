@@ -1,0 +1,126 @@
+package io.lhstore.client.admin;
+
+import io.lhstore.client.Key;
+import io.lhstore.protocol.wire.Activity;
+import io.lhstore.protocol.wire.NodeInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+
+/**
+ * What a cluster spends its time and its space on. Rates are estimates from a sample of the last 10 to 20 s. Each list
+ * has the greatest first.
+ *
+ * @param conflicts by refused locks and by waits for the turn on a key
+ * @param nodes all that answered, the busiest first
+ * @param snapshots the oldest that clients have kept open for over a second
+ * @param latency of a sample of the requests to all nodes, since each one started
+ */
+public record Top(
+        List<Row> reads,
+        List<Row> writes,
+        List<Row> conflicts,
+        List<Node> nodes,
+        List<Bucket> buckets,
+        List<OpenSnapshot> snapshots,
+        Latency latency) {
+    /**
+     * A hot row.
+     *
+     * @param key the row, with an empty column
+     * @param node the one that leads its bucket
+     */
+    public record Row(Key key, double perSecond, int node) {}
+
+    /**
+     * A node's load. The counts are for one second.
+     *
+     * @param busy the share of the time in which the node's one thread worked, from 0 to 1
+     */
+    public record Node(int id, String address, double busy, double reads, double writes, double conflicts) {}
+
+    /** A bucket, and the node that leads it. */
+    public record Bucket(int number, long bytes, int node) {}
+
+    /** A snapshot, and the address from which its client is connected to a node. */
+    public record OpenSnapshot(long timestamp, String client) {}
+
+    /** A histogram, with one more count than bounds, which are in seconds. */
+    public record Latency(List<Double> bounds, List<Long> counts) {}
+
+    static Top of(List<NodeInfo> infos, int limit) {
+        return new Top(
+                rows(infos, Activity::getReads, limit),
+                rows(infos, Activity::getWrites, limit),
+                rows(infos, Activity::getConflicts, limit),
+                greatest(infos.stream().map(Top::node), Node::busy, infos.size()),
+                greatest(infos.stream().flatMap(Top::buckets), Bucket::bytes, limit),
+                infos.stream()
+                        .flatMap(info -> info.getActivity().getSnapshotsList().stream())
+                        .map(open -> new OpenSnapshot(open.getTimestamp(), open.getClient()))
+                        .sorted(Comparator.comparingLong(OpenSnapshot::timestamp))
+                        .limit(limit)
+                        .toList(),
+                latency(infos));
+    }
+
+    /** A row whose leader has just changed is counted on both nodes. */
+    private static List<Row> rows(List<NodeInfo> infos, Function<Activity, Activity.Rates> kind, int limit) {
+        Map<Key, Row> rows = new LinkedHashMap<>();
+        for (NodeInfo info : infos) {
+            for (Activity.Row row : kind.apply(info.getActivity()).getRowsList()) {
+                Key key = Key.of(row.getRow().toByteArray());
+                rows.merge(
+                        key,
+                        new Row(key, row.getPerSecond(), info.getMember().getId()),
+                        (a, b) -> new Row(key, a.perSecond + b.perSecond, a.perSecond > b.perSecond ? a.node : b.node));
+            }
+        }
+        return greatest(rows.values().stream(), Row::perSecond, limit);
+    }
+
+    private static Node node(NodeInfo info) {
+        Activity activity = info.getActivity();
+        return new Node(
+                info.getMember().getId(),
+                info.getMember().getAddress(),
+                activity.getLoad().getBusy(),
+                activity.getReads().getPerSecond(),
+                activity.getWrites().getPerSecond(),
+                activity.getConflicts().getPerSecond());
+    }
+
+    private static Stream<Bucket> buckets(NodeInfo info) {
+        return info.getActivity().getBucketsList().stream()
+                .map(bucket -> new Bucket(
+                        bucket.getNumber(), bucket.getBytes(), info.getMember().getId()));
+    }
+
+    private static Latency latency(List<NodeInfo> infos) {
+        List<Double> bounds = List.of();
+        List<Long> counts = new ArrayList<>();
+        for (NodeInfo info : infos) {
+            Activity.Load load = info.getActivity().getLoad();
+            if (counts.isEmpty()) {
+                bounds = load.getLatencyBoundsList();
+                counts.addAll(load.getLatencyCountsList());
+            } else if (load.getLatencyBoundsList().equals(bounds)) {
+                for (int bin = 0; bin < counts.size(); bin++) {
+                    counts.set(bin, counts.get(bin) + load.getLatencyCounts(bin));
+                }
+            }
+        }
+        return new Latency(bounds, counts);
+    }
+
+    private static <T> List<T> greatest(Stream<T> all, ToDoubleFunction<T> measure, int limit) {
+        return all.sorted(Comparator.comparingDouble(measure).reversed())
+                .limit(limit)
+                .toList();
+    }
+}

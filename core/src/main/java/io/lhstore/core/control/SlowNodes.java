@@ -1,0 +1,217 @@
+package io.lhstore.core.control;
+
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.wire.Impairment;
+import io.lhstore.protocol.wire.Vitals;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the few nodes that answer their peers much later than the others do, so that they are given nothing to lead.
+ * Time is cut into windows. A bad window counts against a node and a good one counts a little for it, so one pause
+ * does no harm, and slowness that comes and goes still adds up.
+ */
+final class SlowNodes {
+    private static final Logger LOG = LoggerFactory.getLogger(SlowNodes.class);
+    private static final int REPORTS_PER_WINDOW = 2;
+    /** With fewer answers, a window says nothing. */
+    private static final int LEAST_ANSWERS = 3;
+
+    private static final int TIMES_THE_MEDIAN = 4;
+    /** A node that does the work of another, or copies buckets, must be this many times later to be blamed. */
+    private static final int HELPER_ALLOWANCE = 3;
+    /** A bad window adds this much to a node's score, and a good one takes 1 away. */
+    private static final int BAD_WINDOW = 3;
+
+    private static final int SLOW_SCORE = 4 * BAD_WINDOW;
+    private static final int NODES_PER_SLOW_ONE = 10;
+    private static final int MOST_SLOW = 10;
+    private static final int MOST_DOUBLINGS = 6;
+
+    /** What is known of one node's pace. */
+    private static final class Pace {
+        final NodeLoad host;
+        /** In this window. */
+        final List<Vitals.Lag> seen = new ArrayList<>();
+
+        int answers;
+        int stalledMillis;
+        long allegedMillis;
+        long lateMillis;
+        long diskMillis;
+        boolean warming;
+
+        int score;
+        /** When it last had the score of a slow node. */
+        long slowAt;
+        /** How often it has been slow again soon after it was trusted. */
+        int relapses = -1;
+
+        Pace(NodeLoad host, long now) {
+            this.host = host;
+            slowAt = now;
+        }
+
+        double meanLateMillis() {
+            return (double) lateMillis / answers;
+        }
+    }
+
+    private final Roster roster;
+    private final Ring ring;
+    private final long windowMillis;
+    private final long floorMillis;
+    private final long probationMillis;
+    private final Map<Integer, Pace> paces = new TreeMap<>();
+    private long windowEnd;
+    private long now;
+
+    SlowNodes(Roster roster, Ring ring, Settings settings) {
+        this.roster = roster;
+        this.ring = ring;
+        windowMillis = REPORTS_PER_WINDOW * settings.get(Setting.REPORT_MILLIS);
+        floorMillis = settings.get(Setting.SLOW_MILLIS);
+        probationMillis = settings.get(Setting.PROBATION_MILLIS);
+        roster.all().forEach(this::pace);
+    }
+
+    void hear(NodeLoad host, Vitals vitals) {
+        Pace pace = pace(host);
+        pace.seen.addAll(vitals.getLagsList());
+        pace.answers += vitals.getProbesAnswered();
+        pace.stalledMillis += vitals.getStalledMillis();
+        pace.warming = vitals.getWarming();
+    }
+
+    void review(long nowMillis) {
+        now = nowMillis;
+        if (now < windowEnd) {
+            return;
+        }
+        windowEnd = now + windowMillis;
+        weighTestimony();
+        List<Pace> judged = paces.values().stream()
+                .filter(pace -> pace.answers >= LEAST_ANSWERS && !pace.warming)
+                .sorted(Comparator.comparingDouble(Pace::meanLateMillis))
+                .toList();
+        for (Pace pace : judged.reversed()) {
+            double usual = judged.get((judged.size() - 1) / 2).meanLateMillis();
+            pace.score = Math.clamp(pace.score + (isLate(pace, usual) ? BAD_WINDOW : -1), 0, SLOW_SCORE);
+            if (pace.score == SLOW_SCORE) {
+                LOG.debug("Node {} is {} ms late", pace.host.id, pace.meanLateMillis());
+                convict(pace);
+            }
+        }
+        for (Pace pace : paces.values()) {
+            if (now - pace.slowAt > probation(pace)) {
+                acquit(pace);
+            }
+            pace.seen.clear();
+            pace.answers = 0;
+            pace.stalledMillis = 0;
+            pace.allegedMillis = 0;
+            pace.lateMillis = 0;
+            pace.diskMillis = 0;
+        }
+    }
+
+    /** To a slow node all others seem slow. So its word counts only against nodes that look worse than it does. */
+    private void weighTestimony() {
+        for (Pace witness : paces.values()) {
+            for (Vitals.Lag lag : witness.seen) {
+                Pace accused = paces.get(lag.getNode());
+                if (accused != null) {
+                    accused.allegedMillis += lag.getMillis();
+                }
+            }
+        }
+        for (Pace witness : paces.values()) {
+            for (Vitals.Lag lag : witness.seen) {
+                Pace accused = paces.get(lag.getNode());
+                if (accused != null && isCredible(witness, accused)) {
+                    accused.lateMillis += lag.getMillis();
+                    accused.diskMillis += lag.getDiskMillis();
+                }
+            }
+        }
+    }
+
+    private static boolean isCredible(Pace witness, Pace accused) {
+        return !isSlow(witness) && witness.allegedMillis < accused.allegedMillis;
+    }
+
+    private boolean isLate(Pace pace, double usualMillis) {
+        double limit = Math.max(floorMillis, TIMES_THE_MEDIAN * usualMillis);
+        return floorMillis > 0
+                && pace.meanLateMillis() > limit
+                && (pace.meanLateMillis() > HELPER_ALLOWANCE * limit || !isHelping(pace.host));
+    }
+
+    private boolean isHelping(NodeLoad host) {
+        return host.movesIn + host.movesOut > 0
+                || (host.seat >= 0
+                        && ring.near(host).stream()
+                                .anyMatch(other -> other.id != host.id && (!other.fit() || pace(other).warming)));
+    }
+
+    private void convict(Pace pace) {
+        if (!isSlow(pace)) {
+            if (!makeRoom()) {
+                return;
+            }
+            boolean soon = now - pace.slowAt < 4 * probation(pace);
+            pace.relapses = soon ? Math.min(pace.relapses + 1, MOST_DOUBLINGS) : 0;
+            pace.host.slowness = cause(pace);
+            LOG.info("Node {} answers its peers {} ms late on average", pace.host.id, (long) pace.meanLateMillis());
+        }
+        pace.slowAt = now;
+    }
+
+    private Impairment cause(Pace pace) {
+        if (pace.stalledMillis > windowMillis / 8) {
+            return Impairment.SLOW_CPU;
+        }
+        return 2 * pace.diskMillis > pace.lateMillis ? Impairment.SLOW_DISK : Impairment.SLOW_NETWORK;
+    }
+
+    /** Only a few nodes are set aside. One that has kept up for a while gives its place to one that is slow now. */
+    private boolean makeRoom() {
+        List<Pace> slow = paces.values().stream()
+                .filter(pace -> isSlow(pace) && pace.host.live)
+                .toList();
+        long live = roster.all().stream().filter(host -> host.live).count();
+        if (slow.size() < Math.clamp(live / NODES_PER_SLOW_ONE, 1, MOST_SLOW)) {
+            return true;
+        }
+        for (Pace pace : slow) {
+            if (now - pace.slowAt > probation(pace) / 4) {
+                acquit(pace);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static void acquit(Pace pace) {
+        pace.host.slowness = Impairment.UNIMPAIRED;
+    }
+
+    /** A node may keep up only because it leads nothing, so each relapse doubles the time until it is tried again. */
+    private long probation(Pace pace) {
+        return probationMillis << Math.max(0, pace.relapses);
+    }
+
+    private static boolean isSlow(Pace pace) {
+        return pace.host.slowness != Impairment.UNIMPAIRED;
+    }
+
+    private Pace pace(NodeLoad host) {
+        return paces.computeIfAbsent(host.id, _ -> new Pace(host, now));
+    }
+}

@@ -1,0 +1,138 @@
+package io.lhstore.core.node;
+
+import io.lhstore.core.replica.Replica;
+import io.lhstore.core.replica.Replicas;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Period;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.PeerMessage;
+import io.lhstore.protocol.wire.Probe;
+import io.lhstore.protocol.wire.Vitals;
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Times the way that a log entry takes to a peer and back: the network, its loop and its disk. A node probes one peer
+ * at a time, and only while it serves, so the cost depends neither on the size of the cluster nor on its load.
+ */
+final class Probes {
+    private static final int PROBE_TICKS = 2;
+    private static final long SERVING_MILLIS = 300;
+    /** One long pause must not outweigh many prompt answers. */
+    private static final long LONGEST_MILLIS = 250;
+    /** A process is slow while its code is cold and its replicas catch up. */
+    private static final long WARM_UP_MILLIS = 10_000;
+
+    private final Context context;
+    private final Replicas replicas;
+    private final long tickMillis;
+    private final Period probing;
+    private final Period surveying;
+    private final Map<Integer, Vitals.Lag.Builder> lags = new TreeMap<>();
+    private int[] peers = {};
+    private long served;
+    private long servingUntil;
+    private long tickedAt;
+    private int answered;
+    private int stalledMillis;
+
+    Probes(Context context, Replicas replicas) {
+        this.context = context;
+        this.replicas = replicas;
+        tickMillis = context.settings.get(Setting.TICK_MILLIS);
+        probing = new Period(context.clock, PROBE_TICKS * tickMillis);
+        surveying = context.every(Setting.DOWN_MILLIS);
+    }
+
+    void tick() {
+        stalledMillis += (int) Math.max(0, context.now() - tickedAt - 2 * tickMillis);
+        tickedAt = context.now();
+        if (context.layout.featureLevel() < 2 || !probing.isDue() || !hasServed()) {
+            return;
+        }
+        if (surveying.isDue()) {
+            peers = findPeers();
+        }
+        if (peers.length > 0) {
+            send(peers[context.random.nextInt(peers.length)], Probe.newBuilder().setAskedAt(context.now()));
+        }
+    }
+
+    /** A first probe is answered with one of this node's own, so a node that serves nothing still times its peers. */
+    void receive(int from, Probe probe) {
+        if (probe.hasAnswerTo()) {
+            // The clock moves in ticks, so even a prompt answer may seem to have taken one.
+            int late = (int) Math.clamp(context.now() - probe.getAnswerTo() - tickMillis, 0, LONGEST_MILLIS);
+            if (late > 0) {
+                Vitals.Lag.Builder lag = lags.computeIfAbsent(
+                        from, node -> Vitals.Lag.newBuilder().setNode(node));
+                lag.setMillis(lag.getMillis() + late)
+                        .setDiskMillis(lag.getDiskMillis() + Math.min(late, probe.getDiskMillis()));
+            }
+        }
+        if (probe.hasAskedAt() && !context.log.isStalled()) {
+            long arrivedAt = context.now();
+            context.log.afterSync(() -> {
+                answered++;
+                Probe.Builder answer = Probe.newBuilder()
+                        .setAnswerTo(probe.getAskedAt())
+                        .setDiskMillis((int) Math.min(context.now() - arrivedAt, LONGEST_MILLIS));
+                send(from, probe.hasAnswerTo() ? answer : answer.setAskedAt(context.now()));
+            });
+        }
+    }
+
+    /** What was seen since the last call. */
+    Vitals.Builder report() {
+        Vitals.Builder vitals = Vitals.newBuilder()
+                .setProbesAnswered(answered)
+                .setStalledMillis(stalledMillis)
+                .setWarming(context.now() < WARM_UP_MILLIS);
+        lags.values().forEach(vitals::addLags);
+        lags.clear();
+        answered = 0;
+        stalledMillis = 0;
+        return vitals;
+    }
+
+    /** Not just this moment: requests may come in step with a slow peer's spurts, and so would the probes. */
+    private boolean hasServed() {
+        long before = served;
+        served = context.counters.get(Counter.READS)
+                + context.counters.get(Counter.SCANS)
+                + context.counters.get(Counter.PREWRITES)
+                + context.counters.get(Counter.TIMESTAMP_REQUESTS);
+        if (served != before) {
+            servingUntil = context.now() + SERVING_MILLIS;
+        }
+        return context.now() < servingUntil;
+    }
+
+    /** Those that this node exchanges frames with anyway. */
+    private int[] findPeers() {
+        IntSortedSet found = new IntAVLTreeSet();
+        for (Replica replica : replicas.all()) {
+            if (replica.machine() != null) {
+                found.addAll(replica.raft().configuration().getVotersList());
+            }
+        }
+        if (found.isEmpty()) {
+            found.addAll(context.layout.replicas(Groups.ORACLE));
+        }
+        return found.intStream()
+                .filter(node -> {
+                    Member member = context.layout.member(node);
+                    return node != context.self() && member != null && member.getState() != Member.State.DOWN;
+                })
+                .toArray();
+    }
+
+    private void send(int node, Probe.Builder probe) {
+        context.outbox.send(node, PeerMessage.newBuilder().setProbe(probe).build());
+    }
+}

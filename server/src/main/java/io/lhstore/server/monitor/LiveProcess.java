@@ -1,0 +1,55 @@
+package io.lhstore.server.monitor;
+
+import io.lhstore.core.io.ProcessView;
+import io.lhstore.protocol.wire.Activity;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBucket;
+import io.prometheus.metrics.model.snapshots.Unit;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+
+/** Lends a node its process's metrics and its clients' addresses. For the node's own thread. */
+public final class LiveProcess implements ProcessView {
+    /** How often {@link #mark} is to be called. */
+    public static final int MARK_SECONDS = 2;
+
+    private record Mark(long nanos, double busySeconds) {}
+
+    private final Metrics metrics;
+    private final LongFunction<String> callers;
+    private Mark last;
+    private Mark beforeLast;
+
+    public LiveProcess(Metrics metrics, LongFunction<String> callers) {
+        this.metrics = metrics;
+        this.callers = callers;
+        last = new Mark(System.nanoTime(), metrics.busySeconds());
+        beforeLast = last;
+    }
+
+    public void mark() {
+        beforeLast = last;
+        last = new Mark(System.nanoTime(), metrics.busySeconds());
+    }
+
+    @Override
+    public Activity.Load load() {
+        SortedMap<Double, Long> counts = new TreeMap<>();
+        for (var operation : metrics.requestTimes().getDataPoints()) {
+            for (ClassicHistogramBucket bin : operation.getClassicBuckets()) {
+                counts.merge(bin.getUpperBound(), bin.getCount(), Long::sum);
+            }
+        }
+        double seconds = Unit.nanosToSeconds(System.nanoTime() - beforeLast.nanos);
+        return Activity.Load.newBuilder()
+                .setBusy((float) Math.min(1, (metrics.busySeconds() - beforeLast.busySeconds) / seconds))
+                .addAllLatencyBounds(counts.headMap(Double.POSITIVE_INFINITY).keySet())
+                .addAllLatencyCounts(counts.values())
+                .build();
+    }
+
+    @Override
+    public String caller(long connection) {
+        return callers.apply(connection);
+    }
+}

@@ -1,0 +1,182 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.MILLI;
+import static io.lhstore.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.wire.Impairment;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.simulator.world.Host;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Nodes that limp or flap, under a steady load that reads and writes every bucket. */
+class SlowNodesTest extends Script {
+    private static final int BUCKETS = 16;
+
+    private final List<Long> times = new ArrayList<>();
+    private Limps limps;
+    private boolean stopped;
+
+    private void startLoad(int nodes) {
+        start(nodes, BUCKETS);
+        limps = new Limps(cluster);
+        seconds(10);
+        IntStream.range(0, BUCKETS).forEach(bucket -> work(client(), keyIn(bucket, BUCKETS, "k"), 0));
+        seconds(1);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Each transaction starts the next, however it ends.
+    private void work(Client client, String key, int round) {
+        long began = world.now();
+        read(client, key).thenCompose(old -> write(client, "v" + round, key)).whenComplete((commit, failure) -> {
+            times.add(world.now() - began);
+            if (!stopped) {
+                world.after(50 * MILLI, () -> work(client, key, round + 1));
+            }
+        });
+    }
+
+    @AfterEach
+    void stopLoad() {
+        stopped = true;
+        seconds(3);
+    }
+
+    private long longestIn(int seconds) {
+        times.clear();
+        seconds(seconds);
+        return times.stream().mapToLong(Long::longValue).max().orElseThrow();
+    }
+
+    private List<Integer> impaired() {
+        return cluster.layout.members().stream()
+                .filter(member -> member.getImpairment() != Impairment.UNIMPAIRED)
+                .map(Member::getId)
+                .toList();
+    }
+
+    private Member member(Host host) {
+        return cluster.member(host).orElseThrow();
+    }
+
+    @ParameterizedTest(name = "{0} on the leader of group {2}")
+    @CsvSource({
+        "cpu, SLOW_CPU, -2",
+        "cpu, SLOW_CPU, -1",
+        "disk, SLOW_DISK, -1",
+        "delay, SLOW_NETWORK, -2",
+        "delay, SLOW_NETWORK, -1"
+    })
+    void aSlowNodeSoonLeadsNothingAndLeadsAgainOnceItHasKeptUp(String limp, Impairment cause, int group) {
+        startLoad(5);
+        long quiet = longestIn(2);
+        Host slow = leader(group);
+        Runnable cure = switch (limp) {
+            case "cpu" -> limps.starve(slow, 100 * MILLI);
+            case "disk" -> limps.slowDisk(slow, 90 * MILLI);
+            case "delay" -> limps.delay(slow, 100 * MILLI, 1);
+            default -> limps.delay(slow, 200 * MILLI, 0.1);
+        };
+        seconds(4);
+
+        assertThat(member(slow).getImpairment()).isEqualTo(cause);
+        assertThat(slow.inspect().getLeadsList()).isEmpty();
+        long transfers = counter("leader_transfers");
+        assertThat(longestIn(25)).isLessThan(2 * quiet);
+        assertThat(impaired()).containsExactly(id(slow));
+        assertThat(counter("leader_transfers")).as("nothing flaps").isEqualTo(transfers);
+
+        cure.run();
+        seconds(25);
+        assertThat(slow.inspect().getLeadsList()).contains(group);
+    }
+
+    @Test
+    void onePauseIsNotSlowness() {
+        startLoad(5);
+        Runnable resume = leader(0).pause();
+        world.run(600 * MILLI);
+        resume.run();
+
+        assertThat(world.runUntil(() -> !impaired().isEmpty(), 5 * SECOND)).isFalse();
+    }
+
+    @Test
+    void whenEveryNodeIsSlowNoneIsBlamed() {
+        startLoad(5);
+        List<Runnable> cures = cluster.hosts().stream()
+                .map(host -> limps.delay(host, 30 * MILLI, 1))
+                .toList();
+
+        assertThat(world.runUntil(() -> !impaired().isEmpty(), 10 * SECOND)).isFalse();
+        cures.forEach(Runnable::run);
+    }
+
+    @Test
+    void onlyAFewAreSetAsideAndOneThatHasRecoveredGivesUpItsPlace() {
+        startLoad(7);
+        List<Host> hosts = cluster.hosts();
+        Runnable first = limps.slowDisk(hosts.get(3), 90 * MILLI);
+        seconds(4);
+        Runnable second = limps.slowDisk(hosts.get(4), 90 * MILLI);
+        seconds(10);
+        assertThat(impaired()).containsExactly(4);
+
+        first.run();
+        seconds(7);
+        assertThat(impaired()).containsExactly(5);
+        second.run();
+    }
+
+    @Test
+    void eachRelapseDoublesTheProbation() {
+        startLoad(5);
+        Host host = leader(0);
+        for (int probation : new int[] {20, 40}) {
+            Runnable cure = limps.delay(host, 100 * MILLI, 1);
+            until("it is slow", () -> !impaired().isEmpty());
+            cure.run();
+            long began = world.now();
+            until("it is trusted", () -> impaired().isEmpty());
+            assertThat((world.now() - began) / SECOND).isBetween(probation - 1L, probation + 1L);
+        }
+    }
+
+    @Test
+    void clientsLeaveASlowRelay() {
+        relays = 2;
+        startLoad(5);
+        long quiet = longestIn(2);
+        Host relay = cluster.hosts().getLast();
+        Runnable cure = limps.delay(relay, 100 * MILLI, 1);
+        seconds(5);
+
+        assertThat(impaired()).containsExactly(id(relay));
+        assertThat(longestIn(5)).isLessThan(2 * quiet);
+        cure.run();
+    }
+
+    @Test
+    void aNodeThatKeepsComingBackIsGivenNothingAndIsRepaired() {
+        startLoad(6);
+        Host flapping = leader(0);
+        Runnable cure = limps.flap(flapping, 10_500 * MILLI, 1500 * MILLI);
+        seconds(36);
+        assertThat(member(flapping).getImpairment()).isEqualTo(Impairment.FLAPPING);
+
+        seconds(24);
+        assertThat(IntStream.range(Groups.ORACLE, BUCKETS))
+                .noneMatch(group -> cluster.layout.replicas(group).contains(id(flapping)));
+
+        cure.run();
+        seconds(70);
+        assertThat(flapping.inspect().getLeaderCount()).isPositive();
+    }
+}
