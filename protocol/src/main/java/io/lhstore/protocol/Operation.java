@@ -32,6 +32,7 @@ public enum Operation {
     FETCH_TABLE(Target.NODE, Stage.OTHER, Access.CLIENT, 1, Validation::none),
     INSPECT(Target.NODE, Stage.OTHER, Access.CLIENT, 1, Validation::none),
     INIT(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::none),
+    ERRAND(Target.NODE, Stage.OTHER, Access.ADMIN, 2, Validation::none),
     TRUST(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::none),
 
     /** From a newer release. */
@@ -99,6 +100,7 @@ public enum Operation {
             case TIMESTAMPS -> TIMESTAMPS;
             case FETCH_TABLE -> FETCH_TABLE;
             case INSPECT -> INSPECT;
+            case LOAD -> UNKNOWN;
             case ADMIN -> of(request.getAdmin());
             case OPERATION_NOT_SET -> request.getUnknownFields().isEmpty() ? PING : UNKNOWN;
         };
@@ -113,6 +115,8 @@ public enum Operation {
             case CONFIGURE -> CONFIGURE;
             case TRUST -> TRUST;
             case ADVANCE_ORACLE -> ADVANCE_ORACLE;
+            case HOLD -> UNKNOWN;
+            case ERRAND -> ERRAND;
             case ACTION_NOT_SET -> UNKNOWN;
         };
     }

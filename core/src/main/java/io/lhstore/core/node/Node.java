@@ -50,6 +50,7 @@ public final class Node {
     private final Upkeep upkeep;
     private final Activities activities;
     private final LockMemory lockMemory;
+    private Surroundings surroundings = Surroundings.NONE;
 
     /**
      * Replays the log on the calling thread.
@@ -78,6 +79,10 @@ public final class Node {
         if (settings.isOn(Setting.TRUST_DISK)) {
             trustDisk(false);
         }
+    }
+
+    public void surroundWith(Surroundings surroundings) {
+        this.surroundings = surroundings;
     }
 
     /** From a client or a peer. Answers to a client go to the same connection number. */
@@ -151,6 +156,7 @@ public final class Node {
                 .setLogBytes(checkpoints.logBytes())
                 .setSafePoint(context.safePoint())
                 .putAllCounters(context.counters.byName());
+        info.getConditionBuilder().addAllWarnings(surroundings.warnings());
         Inspection.describe(replicas, what, info);
         if (what.getActivity() != 0) {
             info.setActivity(activities.describe(what.getActivity()));
@@ -215,6 +221,7 @@ public final class Node {
             case PING -> Response.newBuilder();
             case INSPECT -> Response.newBuilder().setInfo(inspect(request.getInspect()));
             case INIT -> init(request.getAdmin().getInit());
+            case ERRAND -> surroundings.run(request.getAdmin().getErrand());
             case FETCH_TABLE ->
                 Response.newBuilder()
                         .setTable(context.layout.since(request.getFetchTable().getSince()));
