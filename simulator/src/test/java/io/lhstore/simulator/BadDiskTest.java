@@ -2,7 +2,9 @@ package io.lhstore.simulator;
 
 import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lhstore.client.UnavailableException;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
@@ -24,6 +26,51 @@ class BadDiskTest extends Script {
 
     BadDiskTest() {
         settings = settings.with(Setting.REPAIR_MILLIS, 10_000).with(Setting.MOVE_PATIENCE_MILLIS, 9000);
+    }
+
+    @Test
+    void bucketsGoOnWithoutAFullDiskAndMoveAway() {
+        start(6, BUCKETS);
+        await(write(someone, "before", everyBucket));
+        // Nodes that have only just started take nothing over.
+        seconds(3);
+        Host full = leader(0);
+        full.disk().log().setFull(true);
+        seconds(1);
+
+        assertThat(full.inspect().getLeadsList()).isEmpty();
+        long applied = replica(full, 0).orElseThrow().getApplied();
+        assertWritesAreQuick();
+        assertThat(replica(full, 0).orElseThrow().getApplied())
+                .as("its reserve is not used up")
+                .isEqualTo(applied);
+        eventually("its buckets have moved", () -> full.inspect().getReplicaCount() == 0);
+
+        full.disk().log().setFull(false);
+        eventually("it is used again", () -> full.inspect().getLeaderCount() > 0);
+    }
+
+    @Test
+    void whereAFullDiskIsNeededOnlyDeletionsGoOn() {
+        controlNodes = 3;
+        start(3, 1);
+        Host full = followers(0).getFirst();
+        Host dead = followers(0).getLast();
+        full.disk().log().setFull(true);
+        seconds(1);
+        put("k/", "written without it");
+        dead.crash();
+        seconds(2);
+
+        assertThatThrownBy(() -> await(write(client(impatient(2000)), "refused", "k/")))
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContaining("disk of node " + id(full));
+        await(on(someone, begin(someone).write("k/", null)::commit));
+        assertThat(get("k/")).isNull();
+
+        full.disk().log().setFull(false);
+        put("k/", "again");
+        dead.start();
     }
 
     @ParameterizedTest

@@ -57,15 +57,6 @@ public final class Admission {
         };
     }
 
-    /** For a call that this node is about to serve itself. */
-    boolean hasRoomFor(Call call) {
-        if (context.disk.isFull() && call.request().getPrewrite().hasValue()) {
-            context.count(Counter.DISK_FULL_REFUSALS);
-            call.reply(Code.DISK_FULL, "the disk of node " + context.self() + " is full: free space or add nodes");
-        }
-        return !call.isAnswered();
-    }
-
     void leave(Call call) {
         requests--;
         prewriteBytes -= bytesOf(call.request());

@@ -225,9 +225,7 @@ public final class Router {
         if (replica != null) {
             call.viaEpoch = replica.epoch();
             if (replica.service() != null) {
-                if (admission.hasRoomFor(call)) {
-                    replica.serve(call);
-                }
+                replica.serve(call);
                 return;
             }
         }
