@@ -18,6 +18,9 @@ public final class Leader {
     /** Appends of full size that may be unacknowledged by one replica, or by all of a node's that lag. */
     private static final int WINDOW = 8;
 
+    /** Entries are held back from a follower only up to this size, beyond which a frame's own cost is nothing. */
+    private static final int MOST_HELD_BYTES = 64 << 10;
+
     private final Raft raft;
     private final RaftLog log;
     private final RaftHost host;
@@ -92,15 +95,13 @@ public final class Leader {
     /** Whether the replica answers, is proven and is being sent the newest entries. */
     public boolean isHealthy(int node) {
         Progress progress = progress(node);
-        if (progress == null) {
-            return false;
-        }
+        return progress != null && isHealthy(progress);
+    }
+
+    private boolean isHealthy(Progress progress) {
         return progress == self
                 ? raft.isProven()
-                : progress.standing == Standing.PROVEN
-                        && !progress.probing
-                        && !isSilent(progress)
-                        && progress.sent >= raft.commit();
+                : progress.standing == Standing.PROVEN && !progress.probing && !isSilent(progress) && !lags(progress);
     }
 
     /** Whether a majority is healthy and has room on its disks. */
@@ -111,7 +112,7 @@ public final class Leader {
     /** Names the replicas that still have to be sent committed entries. */
     public void forEachLagging(IntConsumer node) {
         for (Progress follower : followers) {
-            if ((follower.probing ? follower.match.any : follower.sent) < raft.commit()) {
+            if (follower.probing ? follower.match.any < raft.commit() : lags(follower)) {
                 node.accept(follower.node);
             }
         }
@@ -142,6 +143,7 @@ public final class Leader {
     public void handOver(int node) {
         successor = progress(node);
         handOverDeadline = host.now() + raft.tuning().electionMillis() / 2;
+        sendToAll();
         finishHandOver();
     }
 
@@ -156,11 +158,34 @@ public final class Leader {
 
     /** Also tells followers the commit index, which otherwise waits for the next entry. */
     public void heartbeat() {
-        flush();
+        sendToAll();
+        logEntries();
         for (Progress follower : followers) {
             follower.probing |= isSilent(follower);
-            sendAppend(follower, List.of());
+            long sent = follower.sent;
+            sendEntries(follower);
+            if (follower.sent == sent) {
+                sendAppend(follower, List.of());
+            }
         }
+        startRound();
+    }
+
+    /**
+     * If the entry is not committed yet, has what was held back sent at the next flush, names the followers that were
+     * sent the entry and have not acknowledged it, and returns true.
+     */
+    public boolean fallBack(long index, IntConsumer late) {
+        if (raft.commit() >= index) {
+            return false;
+        }
+        for (Progress follower : followers) {
+            if (follower.match.any < index && follower.sent >= index) {
+                late.accept(follower.node);
+            }
+        }
+        sendToAll();
+        return true;
     }
 
     /** Returns false if this replica should stop leading. */
@@ -193,12 +218,25 @@ public final class Leader {
 
     void flush() {
         if (logged < log.last()) {
-            long last = log.last();
+            chooseRecipients();
+            logEntries();
+        }
+        for (Progress follower : followers) {
+            sendEntries(follower);
+        }
+        startRound();
+    }
+
+    private void logEntries() {
+        long last = log.last();
+        if (logged < last) {
             host.logEntries(logged + 1, log.entries(logged, last));
             logged = last;
             host.afterSync(() -> synced(last));
         }
-        followers.forEach(this::sendEntries);
+    }
+
+    private void startRound() {
         if (roundWanted) {
             roundWanted = false;
             self.round.raise(++startedRound, raft.standing());
@@ -207,10 +245,70 @@ public final class Leader {
         }
     }
 
+    /**
+     * New entries go at once only to as many followers as their commit needs. The heir is one, so that it can win an
+     * election. The others get them with the heartbeat, which halves the frames and spares those followers a sync.
+     */
+    private void chooseRecipients() {
+        boolean settled =
+                raft.isProven() && self.voter && successor == null && log.configurationIndex() <= raft.commit();
+        Progress first = progress(heir);
+        if (!settled || first == null || !isPrompt(first)) {
+            sendToAll();
+            return;
+        }
+        int lacking = Quorum.majority(voters.size()) - 2;
+        boolean held = false;
+        for (Progress follower : followers) {
+            boolean needed = follower == first || (lacking > 0 && isPrompt(follower));
+            lacking -= needed && follower != first ? 1 : 0;
+            if (needed || !mayWait(follower)) {
+                follower.due = log.last();
+            }
+            held |= follower.due < log.last();
+        }
+        if (lacking > 0) {
+            sendToAll();
+        } else if (held) {
+            host.heldBack(this, log.last());
+        }
+    }
+
+    private boolean isPrompt(Progress follower) {
+        return follower.voter && isHealthy(follower) && host.isPrompt(follower.node);
+    }
+
+    private boolean mayWait(Progress follower) {
+        return follower.voter
+                && isHealthy(follower)
+                && log.bytes(follower.due, log.last())
+                        <= Math.min(MOST_HELD_BYTES, raft.tuning().appendBytes());
+    }
+
+    private void sendToAll() {
+        for (Progress follower : followers) {
+            follower.due = log.last();
+        }
+    }
+
+    /** Whether it has yet to be sent committed entries that were not held back from it. */
+    private boolean lags(Progress follower) {
+        return follower.sent < Math.min(raft.commit(), follower.overdue);
+    }
+
     /** What this replica has on disk now counts as held by a proven one. */
     void becameProven() {
         self.acknowledged(self.match.any, Standing.PROVEN);
         advanceCommit();
+    }
+
+    /** Entries after this one may be held back from some follower until the next heartbeat. */
+    long heldAfter() {
+        long index = log.last();
+        for (Progress follower : followers) {
+            index = Math.min(index, follower.overdue);
+        }
+        return index;
     }
 
     /** No replica that could still use the log needs the entries up to here. */
@@ -340,12 +438,14 @@ public final class Leader {
     }
 
     private void sendEntries(Progress follower) {
-        if (follower.sent < log.last() && isSpared(follower)) {
+        boolean lagging = lags(follower);
+        follower.overdue = follower.due;
+        if (follower.sent >= follower.due || isSpared(follower)) {
             return;
         }
         long window = (long) WINDOW * raft.tuning().appendBytes();
         boolean paced = false;
-        if (follower.sent < raft.commit()) {
+        if (lagging) {
             window = Math.ceilDiv(window, groupsLaggingWith(follower));
             // Otherwise the commits wait for this replica.
             paced = healthyVoters().count() >= Quorum.majority(voters.size());
@@ -353,7 +453,7 @@ public final class Leader {
         follower.probing |= follower.sent < log.oldest();
         while (!follower.probing
                 && !follower.reading
-                && follower.sent < log.last()
+                && follower.sent < follower.due
                 && log.bytes(follower.inFlightAfter, follower.sent) < window) {
             long allowed = paced ? follower.catchUp.allowedBytes() : window;
             if (allowed <= 0) {
@@ -366,7 +466,7 @@ public final class Leader {
     private void sendBatch(Progress follower, long bytes) {
         long previous = follower.sent;
         follower.reading = true;
-        log.read(previous, log.last(), bytes, (entries, _) -> {
+        log.read(previous, logged, bytes, (entries, _) -> {
             follower.reading = false;
             // If they were on disk, anything may have happened since.
             if (raft.leading() == this && follower.sent == previous && previous >= log.oldest() && !follower.probing) {

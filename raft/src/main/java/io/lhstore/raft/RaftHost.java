@@ -41,6 +41,12 @@ public interface RaftHost {
         return true;
     }
 
+    /** Whether a commit may rely on that follower alone to answer quickly. */
+    boolean isPrompt(int node);
+
+    /** Some followers have not been sent the log up to here. Call {@link Leader#fallBack} a moment later. */
+    void heldBack(Leader leader, long index);
+
     /** False while the node should leave leading to others, as when its disk hangs. */
     boolean fitToLead();
 }

@@ -20,7 +20,7 @@ public final class Tail {
     }
 
     public long memoryBytes() {
-        return log.bytes(log.base(), raft.applied()) + (raft.applied() - log.base()) * ENTRY_OBJECTS_BYTES;
+        return log.bytes(log.base(), end()) + (end() - log.base()) * ENTRY_OBJECTS_BYTES;
     }
 
     public long diskBytes() {
@@ -30,8 +30,7 @@ public final class Tail {
 
     /** Moves the oldest entries in memory, as many as one append takes, to where {@code store} puts them. */
     public void spill(Function<List<LogEntry>, SpilledEntries> store) {
-        log.spillThrough(
-                log.endOfBatch(log.base(), raft.applied(), raft.tuning().appendBytes()), store);
+        log.spillThrough(log.endOfBatch(log.base(), end(), raft.tuning().appendBytes()), store);
     }
 
     public void dropSpilled() {
@@ -40,6 +39,12 @@ public final class Tail {
 
     /** Keeps only the newer half of what is in memory. */
     public void halve() {
-        log.dropThrough(Math.ceilDiv(log.base() + raft.applied(), 2));
+        log.dropThrough(Math.ceilDiv(log.base() + end(), 2));
+    }
+
+    /** Entries that only wait for the heartbeat are not part of it. */
+    private long end() {
+        Leader leader = raft.leading();
+        return leader == null ? raft.applied() : Math.clamp(leader.heldAfter(), log.base(), raft.applied());
     }
 }

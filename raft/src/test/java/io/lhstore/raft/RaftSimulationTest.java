@@ -27,6 +27,7 @@ class RaftSimulationTest {
                         "MARKER",
                         "reads",
                         "snapshots",
+                        "fell back true",
                         "spilled entries read",
                         "spilled entries lost",
                         "hand-overs",

@@ -110,6 +110,8 @@ class RegressionTest extends Script {
         start(3, 2);
         String key = keyIn(1, 2, "k");
         put(key, "value");
+        // Until both followers have it, so that either could be elected.
+        seconds(1);
         Host emptied = leader(1);
         Hold<PeerMessage> rows = hold(
                 PeerMessage.class,

@@ -19,4 +19,7 @@ public interface Workers {
 
     /** Runs {@code work} later, then {@code done} on the node's thread. If {@code work} throws, the node stops. */
     <T> void run(Lane lane, Supplier<T> work, Consumer<T> done);
+
+    /** Runs the action on the node's thread, for waits that are shorter than a tick. */
+    void after(long micros, Runnable action);
 }

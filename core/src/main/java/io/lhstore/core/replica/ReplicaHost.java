@@ -5,6 +5,7 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.LogEntry;
 import io.lhstore.protocol.wire.LogRecord;
 import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.raft.Leader;
 import io.lhstore.raft.RaftHost;
 import java.util.Collections;
 import java.util.Comparator;
@@ -72,6 +73,16 @@ record ReplicaHost(Replica replica, Context context, Replicas replicas) implemen
     @Override
     public boolean isFit(int node) {
         return context.fitness.isFit(node);
+    }
+
+    @Override
+    public boolean isPrompt(int node) {
+        return !replicas.fallbacks.isLate(node) && context.fitness.isFit(node);
+    }
+
+    @Override
+    public void heldBack(Leader leader, long index) {
+        replicas.fallbacks.watch(replica, leader, index);
     }
 
     @Override

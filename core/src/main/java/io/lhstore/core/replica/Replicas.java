@@ -42,6 +42,7 @@ public final class Replicas {
     final SnapshotSender sender;
     final Mover mover;
     final EventLog events;
+    final Fallbacks fallbacks;
 
     /** As of the last heartbeat. */
     final Int2IntOpenHashMap laggingByNode = new Int2IntOpenHashMap();
@@ -78,6 +79,7 @@ public final class Replicas {
                 context.settings.get(Setting.ELECTION_MILLIS),
                 context.settings.getInt(Setting.BATCH_BYTES));
         events = new EventLog(context::now, LoggerFactory.getLogger(Replicas.class)::info);
+        fallbacks = new Fallbacks(context);
         tails = new Tails(context, all);
         sender = new SnapshotSender(context);
         receiver = new SnapshotReceiver(context, this);
@@ -146,6 +148,9 @@ public final class Replicas {
     }
 
     public void receive(int from, RaftMessage message) {
+        if (message.getKind() == RaftMessage.Kind.APPENDED) {
+            fallbacks.acknowledgedBy(from);
+        }
         // A disk that can't keep up slows its groups down: the leader sends these entries again.
         boolean congested = message.getEntriesCount() > 0 && context.backlogBytes() > backlogLimit;
         if (!congested && message.getGroup() >= Groups.ORACLE) {

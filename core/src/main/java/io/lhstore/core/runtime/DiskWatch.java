@@ -55,6 +55,11 @@ public final class DiskWatch implements Workers {
         });
     }
 
+    @Override
+    public void after(long micros, Runnable action) {
+        workers.after(micros, action);
+    }
+
     /** To be called every tick. */
     public void review() {
         stuck = false;

@@ -80,6 +80,12 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
         next.completeOnTimeout(null, PATIENCE_SECONDS, TimeUnit.SECONDS).join();
     }
 
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // A failure stops the node.
+    public void after(long micros, Runnable action) {
+        loop.schedule(() -> loop.guard(action), micros, TimeUnit.MICROSECONDS);
+    }
+
     /** Waits for running work, without interrupting it: an interrupt would close a file channel under it. */
     @Override
     public void close() {

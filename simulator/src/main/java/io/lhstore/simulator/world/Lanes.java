@@ -54,6 +54,11 @@ final class Lanes implements Workers {
         start(task);
     }
 
+    @Override
+    public void after(long micros, Runnable action) {
+        world.after(micros, () -> owner.onLoop(action));
+    }
+
     /** Work in these lanes stops, and work in the others goes on. */
     void hang(List<Lane> lanes) {
         hung = lanes;
