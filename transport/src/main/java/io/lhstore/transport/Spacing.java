@@ -1,50 +1,77 @@
 package io.lhstore.transport;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.epoll.EpollSocketChannel;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
- * How long a sender lets frames gather between two flushes. A network runs out of packets long before it runs out of
- * bytes, and a wait of about a round trip costs little beside the round trip itself. So each write buys a share of its
- * connection's round trip: a flush to a few peers delays little, and one within a machine nothing.
+ * Lets a busy connection to another machine send about once a round trip. A network runs out of packets long before it
+ * runs out of bytes, and such a wait costs little beside the round trip itself. A quiet connection never waits, since
+ * it would gather nothing.
  */
-public final class Spacing {
-    private static final int WRITES_PER_ROUND_TRIP = 8;
-    private static final int LONGEST_GAP_IN_ROUND_TRIPS = 2;
+public final class Spacing extends ChannelOutboundHandlerAdapter {
+    /** Writes that may follow each other at once, after a quiet spell. */
+    static final int BURST = 3;
 
     /** Longer distances, and handshakes that met a queue, count as this. */
-    private static final long LONGEST_ROUND_TRIP_NANOS = 2_000_000;
+    private static final long LONGEST_GAP_NANOS = 4_000_000;
 
-    /** Up to this, the loops' own pace gathers as much. */
-    private static final long SHORTEST_ROUND_TRIP_NANOS = 250_000;
+    /** Up to this, a loop's own {@link Pace} gathers as much. */
+    private static final long SHORTEST_GAP_NANOS = 250_000;
 
-    private long sum;
-    private long longest;
+    private final long gapNanos;
+    private final LongSupplier clock;
+    private long nextAt;
+    private boolean waiting;
 
-    /** For a connection that has just been made: its handshake, as the kernel timed it, or 0 if that is negligible. */
-    public static long roundTripNanos(Channel channel) {
-        if (!(channel instanceof EpollSocketChannel socket) || !socket.isActive()) {
-            return 0;
-        }
-        if (socket.localAddress().getAddress().equals(socket.remoteAddress().getAddress())) {
-            // Within a machine, a slow handshake says only that the processors were busy.
-            return 0;
-        }
-        long measured = TimeUnit.MICROSECONDS.toNanos(socket.tcpInfo().rtt());
-        return measured < SHORTEST_ROUND_TRIP_NANOS ? 0 : Math.min(measured, LONGEST_ROUND_TRIP_NANOS);
+    Spacing(long gapNanos, LongSupplier clock) {
+        this.gapNanos = gapNanos;
+        this.clock = clock;
+        nextAt = clock.getAsLong() - BURST * gapNanos;
     }
 
-    public void wrote(long roundTripNanos) {
-        sum += roundTripNanos;
-        longest = Math.max(longest, roundTripNanos);
+    /** For a connection that has just been made. Its round trip is that of its handshake, as the kernel timed it. */
+    public static void apply(Channel channel) {
+        // Within a machine, a slow handshake says only that the processors were busy.
+        if (channel instanceof EpollSocketChannel socket
+                && socket.isActive()
+                && !socket.localAddress()
+                        .getAddress()
+                        .equals(socket.remoteAddress().getAddress())) {
+            long gap = Math.min(TimeUnit.MICROSECONDS.toNanos(socket.tcpInfo().rtt()), LONGEST_GAP_NANOS);
+            if (gap >= SHORTEST_GAP_NANOS) {
+                channel.pipeline().addLast(new Spacing(gap, System::nanoTime));
+            }
+        }
     }
 
-    /** The least time until the next flush, after the writes since the last call. */
-    public long takeGapNanos() {
-        long gap = Math.min(sum / WRITES_PER_ROUND_TRIP, longest * LONGEST_GAP_IN_ROUND_TRIPS);
-        sum = 0;
-        longest = 0;
-        return gap;
+    @Override
+    public void flush(ChannelHandlerContext context) {
+        if (waiting) {
+            return;
+        }
+        long now = clock.getAsLong();
+        long wait = Math.max(nextAt - now, (1 - BURST) * gapNanos);
+        nextAt = now + wait + gapNanos;
+        if (wait <= 0) {
+            context.flush();
+            return;
+        }
+        waiting = true;
+        Runnable due = () -> {
+            waiting = false;
+            context.flush();
+        };
+        Future<?> unused = context.executor().schedule(due, wait, TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public void close(ChannelHandlerContext context, ChannelPromise promise) {
+        Future<?> unused = context.flush().close(promise);
     }
 }

@@ -2,29 +2,49 @@ package io.lhstore.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class SpacingTest {
-    private static final long MILLI = 1_000_000;
+    private static final long GAP = 1_000_000;
 
-    private final Spacing spacing = new Spacing();
+    private long now;
+    private final EmbeddedChannel channel = new EmbeddedChannel(new Spacing(GAP, () -> now));
 
-    private long gapAfter(int writes, long roundTrip) {
-        IntStream.range(0, writes).forEach(i -> spacing.wrote(roundTrip));
-        return spacing.takeGapNanos();
+    SpacingTest() {
+        channel.freezeTime();
     }
 
     @Test
-    void theGapGrowsWithTheWritesUpToTwoRoundTrips() {
-        assertThat(gapAfter(1, MILLI)).isEqualTo(MILLI / 8);
-        assertThat(gapAfter(8, MILLI)).isEqualTo(MILLI);
-        assertThat(gapAfter(600, MILLI)).isEqualTo(2 * MILLI);
+    void aQuietConnectionNeverWaits() {
+        for (int i = 0; i < 20; i++) {
+            assertThat(sendAndPass(0)).isOne();
+            assertThat(sendAndPass(2 * GAP)).isOne();
+        }
     }
 
     @Test
-    void writesWithinAMachineAreNeverHeldBack() {
-        gapAfter(600, MILLI);
-        assertThat(gapAfter(600, 0)).isZero();
+    void aBusyOneSendsOnceARoundTripAndLosesNothing() {
+        int frames = 0;
+        int writes = 0;
+        for (int i = 0; i < 1000; i++) {
+            int sent = sendAndPass(GAP / 10);
+            frames += sent;
+            writes += sent > 0 ? 1 : 0;
+        }
+        assertThat(writes).isBetween(100, 100 + Spacing.BURST);
+        assertThat(frames + sendAndPass(GAP)).isEqualTo(1001);
+    }
+
+    /** Returns how many frames left meanwhile. */
+    private int sendAndPass(long nanos) {
+        var unused = channel.writeAndFlush("frame");
+        now += nanos;
+        channel.advanceTimeBy(nanos, TimeUnit.NANOSECONDS);
+        channel.runPendingTasks();
+        int sent = channel.outboundMessages().size();
+        channel.releaseOutbound();
+        return sent;
     }
 }

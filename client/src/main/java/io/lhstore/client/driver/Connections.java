@@ -23,16 +23,14 @@ import org.jspecify.annotations.Nullable;
 final class Connections implements io.lhstore.client.engine.Transport {
     private final EventLoop loop;
     private final @Nullable Tls tls;
-    private final Spacing spacing;
     /** Queues an event for the engine, which must not be entered while it is sending. */
     private final Consumer<Consumer<Engine>> events;
 
     private final Map<String, Connection> open = new HashMap<>();
 
-    Connections(EventLoop loop, @Nullable Tls tls, Spacing spacing, Consumer<Consumer<Engine>> events) {
+    Connections(EventLoop loop, @Nullable Tls tls, Consumer<Consumer<Engine>> events) {
         this.loop = loop;
         this.tls = tls;
-        this.spacing = spacing;
         this.events = events;
     }
 
@@ -59,7 +57,6 @@ final class Connections implements io.lhstore.client.engine.Transport {
         private final String address;
         private final List<Frame> untilConnected = new ArrayList<>();
         private @Nullable ChannelFuture connecting;
-        private long roundTripNanos;
         private boolean connected;
         private boolean answered;
         private boolean readWholeFrame;
@@ -85,7 +82,6 @@ final class Connections implements io.lhstore.client.engine.Transport {
 
         void send(Frame frame) {
             if (connected && connecting != null) {
-                spacing.wrote(roundTripNanos);
                 var unused = connecting
                         .channel()
                         .writeAndFlush(frame, connecting.channel().voidPromise());
@@ -102,7 +98,7 @@ final class Connections implements io.lhstore.client.engine.Transport {
 
         @Override
         public void channelActive(ChannelHandlerContext context) {
-            roundTripNanos = Spacing.roundTripNanos(context.channel());
+            Spacing.apply(context.channel());
         }
 
         @Override

@@ -4,9 +4,7 @@ import io.lhstore.client.Statistics;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.KnownCluster;
 import io.lhstore.client.engine.Options;
-import io.lhstore.transport.Spacing;
 import io.lhstore.transport.Tls;
-import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.util.List;
 import java.util.Queue;
@@ -21,40 +19,27 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Gives an engine its thread and its clock. Any thread queues events; a step runs all of them.
- *
- * <p>A frame costs a node far more than a request does, so a busy engine flushes only at intervals, which grow with its
- * load. An engine with few calls in progress flushes at once. */
+/** Gives an engine its thread and its clock. Any thread queues events, and a step at the end of a turn runs them all. */
 public final class Driver {
     private static final int EVENTS_PER_STEP = 4096;
-    private static final int UNPACED_CALLS = 16;
-    private static final long GAP_NANOS_PER_CALL = 5_000;
-    private static final long LONGEST_GAP_NANOS = 500_000;
 
-    private final EventLoop loop = Threads.LOOPS.next();
+    private final ClientLoop loop = ClientLoop.assign();
     private final long origin = System.nanoTime();
     private final Queue<Consumer<Engine>> events = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean stepQueued = new AtomicBoolean();
     private final AtomicLong busyNanos = new AtomicLong();
     private final List<String> addresses;
     private final Options options;
-    private final Spacing spacing = new Spacing();
     private final Engine engine;
     private volatile boolean closed;
     private @Nullable ScheduledFuture<?> alarm;
-    private long flushedAt;
-    private long networkGap;
-    private long spacedNanos;
     private long alarmAt = Long.MAX_VALUE;
 
     Driver(KnownCluster cluster, @Nullable Tls tls, Options options) {
         this.addresses = cluster.seeds();
         this.options = options;
         this.engine = new Engine(
-                cluster,
-                options,
-                ThreadLocalRandom.current().nextLong(),
-                new Connections(loop, tls, spacing, this::post));
+                cluster, options, ThreadLocalRandom.current().nextLong(), new Connections(loop, tls, this::post));
     }
 
     /** The addresses that the user gave. */
@@ -136,7 +121,7 @@ public final class Driver {
 
     private void queueStep() {
         if (!stepQueued.get() && stepQueued.compareAndSet(false, true)) {
-            loop.execute(this::step);
+            loop.atEndOfTurn(this::step);
         }
     }
 
@@ -148,33 +133,18 @@ public final class Driver {
             for (int i = 0; i < EVENTS_PER_STEP && (event = events.poll()) != null; i++) {
                 event.accept(engine);
             }
-            long gap = Math.min(LONGEST_GAP_NANOS, Math.max(0, engine.load() - UNPACED_CALLS) * GAP_NANOS_PER_CALL);
-            gap = Math.max(gap, networkGap);
-            if (began - flushedAt >= gap) {
-                flushedAt = began;
-                flush();
-            } else {
-                setAlarm(flushedAt + gap);
+            if (engine.isHurried()) {
+                loop.hurry();
             }
+            engine.flush();
         } finally {
             // The conversion saturates, so "never" stays never.
             setAlarm(TimeUnit.MILLISECONDS.toNanos(engine.nextTick()));
-            busyNanos.addAndGet(nanos() - began - spacedNanos);
-            spacedNanos = 0;
+            busyNanos.addAndGet(nanos() - began);
             stepQueued.set(false);
             if (!events.isEmpty()) {
                 queueStep();
             }
-        }
-    }
-
-    private void flush() {
-        long began = nanos();
-        engine.flush();
-        networkGap = spacing.takeGapNanos();
-        if (networkGap > 0) {
-            // Spaced writes cost the same at any load, so another lane would double them and relieve nothing.
-            spacedNanos = nanos() - began;
         }
     }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * transaction stays in the lane where it began.
  */
 public final class Lanes {
-    private static final int MOST = Math.min(4, Threads.LOOP_COUNT);
+    private static final int MOST = Math.min(4, ClientLoop.COUNT);
     private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     /** The share of its time that a lane's thread is at work, above which another lane opens. */
     private static final double BUSY = 0.65;

@@ -1,7 +1,5 @@
 package io.lhstore.client.driver;
 
-import io.lhstore.transport.Transport;
-import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -9,15 +7,12 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
-/** The threads that all stores in this JVM share. They are daemons, and start when first used. */
+/** The threads for callers' functions, which all stores in this JVM share. They are daemons, and start when first used. */
 public final class Threads {
     private static final int POOL_THREADS = 256;
 
     /** For functions that block. */
     public static final Executor BLOCKING = Runtime.version().feature() >= 21 ? virtualThreads() : pool();
-
-    static final int LOOP_COUNT = Math.min(8, Runtime.getRuntime().availableProcessors());
-    static final EventLoopGroup LOOPS = Transport.newLoops(LOOP_COUNT, "lhstore-client");
 
     private Threads() {}
 

@@ -86,12 +86,9 @@ public final class Engine {
         calls.flush();
     }
 
-    /**
-     * How many calls are waiting for answers, by which a driver may judge how long to let requests gather before a
-     * flush. It is 0 while the holder of a turn has something to send, since a whole queue waits for that.
-     */
-    public int load() {
-        return hurried ? 0 : calls.pending();
+    /** Whether the holder of a turn has something to send, which a whole queue waits for. */
+    public boolean isHurried() {
+        return hurried;
     }
 
     public void limitTransactions(int maxTransactions) {

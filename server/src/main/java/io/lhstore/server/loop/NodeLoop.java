@@ -1,11 +1,9 @@
 package io.lhstore.server.loop;
 
 import io.lhstore.storage.os.ThreadPriority;
-import io.lhstore.transport.Transport;
-import io.netty.channel.SingleThreadIoEventLoop;
+import io.lhstore.transport.PacedLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
@@ -16,20 +14,14 @@ import java.util.function.LongConsumer;
  * <p>Netty logs an exception and carries on, which a node must never do. So every call into the node goes through
  * {@link #guard}, and after the first failure nothing does.
  */
-public final class NodeLoop extends SingleThreadIoEventLoop {
+public final class NodeLoop extends PacedLoop {
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private Runnable flush = () -> {};
     private LongConsumer turnNanos = nanos -> {};
-    private final Pace pace = new Pace();
     private BooleanSupplier hurried = () -> false;
-    private boolean busy;
-    private long busySince;
 
     public NodeLoop() {
-        super(
-                null,
-                ThreadPriority.LOOP.threads(new DefaultThreadFactory("lhstore-loop", true)),
-                Transport.ioHandlers());
+        super(ThreadPriority.LOOP.threads(new DefaultThreadFactory("lhstore-loop", true)));
     }
 
     /** From this loop's thread: what ends each turn that did something, and who is told how long the turn took. */
@@ -48,10 +40,7 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
         if (stopped.isDone()) {
             return;
         }
-        if (!busy) {
-            busy = true;
-            busySince = System.nanoTime();
-        }
+        beginTurn();
         try {
             call.run();
         } catch (Throwable failure) {
@@ -64,18 +53,21 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
         return stopped;
     }
 
+    /** From this loop's thread. */
+    public boolean isHurried() {
+        return hurried.getAsBoolean();
+    }
+
     @Override
-    protected int runIo() {
-        if (busy) {
-            guard(flush);
-            busy = false;
-            long now = System.nanoTime();
-            turnNanos.accept(now - busySince);
-            long rest = pace.restAfterTurn(busySince, now);
-            if (!hurried.getAsBoolean()) {
-                LockSupport.parkNanos(rest);
-            }
+    protected void endTurn() {
+        guard(flush);
+        if (isHurried()) {
+            hurry();
         }
-        return super.runIo();
+    }
+
+    @Override
+    protected void turnTook(long nanos) {
+        turnNanos.accept(nanos);
     }
 }

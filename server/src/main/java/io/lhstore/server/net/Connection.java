@@ -1,6 +1,5 @@
 package io.lhstore.server.net;
 
-import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -9,13 +8,21 @@ import io.lhstore.transport.Spacing;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.DefaultChannelPromise;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.function.ObjLongConsumer;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
-/** One connection that carries frames, to a client or a peer: its rights, its share of memory and its signs of life. */
+/**
+ * One connection that carries frames, to a client or a peer: its rights, its share of memory and its signs of life. Its
+ * handler runs on the node's loop, or for a client perhaps on a {@link SocketThread}.
+ */
 final class Connection extends ChannelInboundHandlerAdapter {
     private static final Frame KEEP_ALIVE = Frame.getDefaultInstance();
     /** In sweeps, not by the clock, so that a pause of this node is not blamed on the others. */
@@ -23,10 +30,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private static final int STALLED_FRAME_SWEEPS = 10;
     private static final int UNUSED_PEER_SWEEPS = 60;
-    /** Above the window for large answers, so that a client that is fetching those can still commit. */
-    private static final int STOP_READING_BYTES = 4 * Limits.FRAME_TARGET_BYTES;
-    /** Once a frame of this size has left, answers that were held back may have room. */
-    private static final int LARGE_FRAME_BYTES = 64 << 10;
 
     final long number;
     private final NettyNetwork network;
@@ -40,12 +43,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
     @SuppressWarnings("NullAway.Init")
     private FrameDecoder decoder;
 
-    private long roundTripNanos;
+    @SuppressWarnings("NullAway.Init")
+    private SendQueue queue;
+
+    /** The thread that has the socket, or null for the node's loop. */
+    private volatile @Nullable SocketThread thread;
+
+    private boolean moving;
     private boolean toPeer;
     private boolean admitted;
-    private boolean unflushed;
     private long unfinishedBytes;
-    private long queuedBytes;
     private int sweepsSinceRead;
     private int sweepsSinceWrite;
     private int sweepsSinceUse;
@@ -67,12 +74,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return channel.isActive();
     }
 
-    long roundTripNanos() {
-        return roundTripNanos;
-    }
-
     long queuedBytes() {
-        return queuedBytes;
+        return queue.bytes();
     }
 
     void joinPeer() {
@@ -80,61 +83,69 @@ final class Connection extends ChannelInboundHandlerAdapter {
         network.identified(channel);
     }
 
-    /** A frame for a peer is dropped if too much is waiting already, but an empty queue takes one of any size. */
-    void write(Frame frame) {
-        boolean forPeer = toPeer;
-        if (forPeer
-                && (queuedBytes > traffic.limitBytes / 2
-                        || (queuedBytes > 0 && traffic.queuedForPeers > traffic.limitBytes))) {
-            traffic.framesDropped++;
-            return;
-        }
-        int bytes = frame.getSerializedSize();
-        queue(bytes, forPeer);
-        sweepsSinceWrite = 0;
-        if (bytes > 0) {
-            sweepsSinceUse = 0;
-        }
-        timer.answered(frame);
-        channel.write(frame).addListener(written -> {
-            queue(-bytes, forPeer);
-            if (!written.isSuccess()) {
-                fail(written.cause());
-            } else if (bytes >= LARGE_FRAME_BYTES) {
-                network.drained();
-            }
-        });
-        if (!unflushed) {
-            unflushed = true;
-            network.flushLater(this, toPeer);
-        }
+    void whenClosed(Runnable action) {
+        channel.closeFuture().addListener(closed -> action.run());
     }
 
-    /** A client that does not take its answers gets to ask nothing more. Two peers doing that would deadlock. */
-    private void queue(int bytes, boolean forPeer) {
-        queuedBytes += bytes;
-        if (forPeer) {
-            traffic.queuedForPeers += bytes;
-            return;
-        }
-        traffic.queuedForClients += bytes;
-        boolean reads = queuedBytes <= (traffic.queuedForClients > traffic.limitBytes ? 0 : STOP_READING_BYTES);
-        if (reads != channel.config().isAutoRead()) {
-            channel.config().setAutoRead(reads);
-        }
-    }
-
-    void flush() {
-        unflushed = false;
-        channel.flush();
-    }
-
-    /** Once a second. */
     String remoteAddress() {
         return String.valueOf(channel.remoteAddress()).replaceFirst(".*/", "");
     }
 
+    /** From the node's loop. */
+    void write(Frame frame) {
+        SocketThread owner = thread;
+        if (toPeer && queue.isFullForPeer()) {
+            traffic.framesDropped++;
+        } else if (owner == null) {
+            send(frame);
+        } else {
+            queue.count(frame.getSerializedSize(), false);
+            owner.reply(this, frame);
+        }
+    }
+
+    private void send(Frame frame) {
+        queue.count(frame.getSerializedSize(), toPeer);
+        sendCounted(frame);
+    }
+
+    /** The socket may have moved on while the frame was on its way to this thread. */
+    void sendCounted(Frame frame) {
+        if (!channel.eventLoop().inEventLoop()) {
+            channel.eventLoop().execute(() -> sendCounted(frame));
+            return;
+        }
+        sweepsSinceWrite = 0;
+        if (frame.getSerializedSize() > 0) {
+            sweepsSinceUse = 0;
+        }
+        timer.answered(frame);
+        queue.send(frame, toPeer);
+    }
+
+    /** What the old thread has read reaches the node before anything that the new one reads. */
+    private void moveTo(@Nullable SocketThread target) {
+        moving = true;
+        channel.deregister().addListener(left -> {
+            SocketThread old = thread;
+            if (old != null) {
+                old.endTurn();
+            }
+            EventLoop loop = target == null ? network.loop() : target;
+            ChannelPromise arrived = new DefaultChannelPromise(channel, loop).addListener(registered -> {
+                thread = target;
+                moving = false;
+            });
+            loop.register(arrived);
+        });
+    }
+
+    /** Once a second, from the node's loop. */
     void sweep() {
+        if (!channel.eventLoop().inEventLoop()) {
+            channel.eventLoop().execute(this::sweep);
+            return;
+        }
         // While this node is not reading, the silence is not the other side's.
         sweepsSinceRead += channel.config().isAutoRead() ? 1 : 0;
         timer.sweep();
@@ -153,10 +164,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     public void handlerAdded(ChannelHandlerContext context) {
         channel = context.channel();
         decoder = context.pipeline().get(FrameDecoder.class);
-        roundTripNanos = Spacing.roundTripNanos(channel);
+        queue = new SendQueue(channel, traffic, network::drained, this::fail);
+        Spacing.apply(channel);
         network.opened(this);
         channel.closeFuture().addListener(closed -> {
-            traffic.unfinishedBytes -= unfinishedBytes;
+            traffic.unfinishedBytes.addAndGet(-unfinishedBytes);
             unfinishedBytes = 0;
             network.closed(this);
         });
@@ -165,7 +177,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** An accepted connection is active before it has this handler, and one that this node opens only after. */
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        roundTripNanos = Spacing.roundTripNanos(channel);
+        Spacing.apply(channel);
     }
 
     @Override
@@ -177,7 +189,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         sweepsSinceUse = 0;
         if (!role.maySend(frame)) {
             refuse("it sent what only a node may send, with the " + role + " certificate");
-        } else if (!frame.getCaller().isEmpty()) {
+        } else if (!admitted && !frame.getCaller().isEmpty()) {
             network.calledBy(frame.getCaller(), this);
         } else if (!toPeer && !admitted && !(admitted = network.admitClient(channel))) {
             turnAway(frame);
@@ -185,7 +197,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
             if (!toPeer) {
                 timer.asked(frame);
             }
-            network.deliver(number, role == Role.CLIENT ? withoutForbidden(frame) : frame);
+            deliver(role == Role.CLIENT ? withoutForbidden(frame) : frame);
+        }
+    }
+
+    private void deliver(Frame frame) {
+        SocketThread owner = thread;
+        if (owner == null) {
+            network.deliver(number, frame);
+        } else {
+            owner.arrived(this, frame);
         }
     }
 
@@ -198,8 +219,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                     .setCode(Response.Code.OVERLOADED)
                     .setDetail(reason));
         }
-        write(refusals.build());
-        flush();
+        send(refusals.build());
         refuse(reason);
     }
 
@@ -219,7 +239,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                         .setDetail("this needs the admin certificate, not the client one"));
             }
         }
-        write(refusals.build());
+        send(refusals.build());
         return allowed.build();
     }
 
@@ -231,10 +251,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
         sweepsSinceRead = 0;
         long growth = decoder.heldBytes() - unfinishedBytes;
         unfinishedBytes += growth;
-        traffic.unfinishedBytes += growth;
+        long unfinishedInAll = growth == 0 ? 0 : traffic.unfinishedBytes.addAndGet(growth);
         // Peers get more room, so that clients cannot starve replication.
-        if (growth > 0 && traffic.unfinishedBytes > traffic.limitBytes * (toPeer ? 2 : 1)) {
+        if (growth > 0 && unfinishedInAll > traffic.limitBytes * (toPeer ? 2 : 1)) {
             refuse("unfinished frames fill this node's buffers");
+        } else if (admitted && !moving) {
+            SocketThread home = network.socketThreads().homeOf(number);
+            if (!Objects.equals(home, thread) && queue.bytes() == 0) {
+                moveTo(home);
+            }
         }
     }
 
@@ -249,8 +274,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (cause instanceof CorruptedFrameException && !toPeer) {
             // This carries the preamble, from which another version of the client can name the mismatch.
-            write(KEEP_ALIVE);
-            flush();
+            send(KEEP_ALIVE);
         }
         fail(cause);
     }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's sockets, on the node's own thread. Nothing reaches a socket before {@link #flush}. */
+/** A node's sockets, from the node's own thread. */
 public final class NettyNetwork implements Network {
     private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
 
@@ -37,11 +37,8 @@ public final class NettyNetwork implements Network {
     private final Seats seats;
     private final LongObjectMap<Connection> connections = new LongObjectHashMap<>();
     private final Map<String, Peer> peers = new HashMap<>();
-
-    /** Apart, so that a crowd of clients does not slow replication. */
-    private final Flusher toPeers;
-
-    private final Flusher toClients;
+    private final SocketThreads socketThreads;
+    private Consumer<String> peerLost = address -> {};
     private ObjLongConsumer<Frame> receiver = (frame, connection) -> {};
     private long lastNumber;
 
@@ -51,8 +48,15 @@ public final class NettyNetwork implements Network {
         this.requestNanos = requestNanos;
         this.traffic = new Traffic(config.bufferBytes());
         this.seats = new Seats(config.maxConnections(), Seats.openFileLimit(), traffic);
-        toPeers = new Flusher(loop);
-        toClients = new Flusher(loop);
+        socketThreads = new SocketThreads(
+                loop,
+                (frame, connection) -> deliver(connection, frame),
+                Runtime.getRuntime().availableProcessors());
+    }
+
+    /** The listener is told the address of a peer whose last connection has closed, or that could not be reached. */
+    public void whenPeerLost(Consumer<String> listener) {
+        peerLost = listener;
     }
 
     /** Opens the port. A connection that turns out to be HTTP is handed to {@code http}. */
@@ -60,6 +64,8 @@ public final class NettyNetwork implements Network {
     public ChannelFuture listen(ObjLongConsumer<Frame> receiver, Consumer<ChannelPipeline> http) {
         this.receiver = receiver;
         loop.scheduleWithFixedDelay(() -> loop.guard(this::sweep), 1, 1, TimeUnit.SECONDS);
+        loop.scheduleWithFixedDelay(
+                () -> socketThreads.review(seats.clients()), 0, SocketThreads.REVIEW_MILLIS, TimeUnit.MILLISECONDS);
         return new ServerBootstrap()
                 .group(loop)
                 .channel(Transport.serverChannel())
@@ -101,13 +107,12 @@ public final class NettyNetwork implements Network {
     /** The other half is for small answers. */
     @Override
     public long room() {
-        return traffic.limitBytes / 2 - traffic.queuedForClients;
+        return traffic.limitBytes / 2 - traffic.queuedForClients.sum();
     }
 
-    /** One write for each connection that has frames: now, or as soon as its {@link Flusher} allows. */
+    /** Ends a turn: hands the socket threads their frames. */
     public void flush() {
-        toPeers.flush();
-        toClients.flush();
+        socketThreads.sendReplies();
     }
 
     /** The address of the client on that connection. */
@@ -117,11 +122,12 @@ public final class NettyNetwork implements Network {
     }
 
     public Map<String, Long> metrics() {
-        return traffic.metrics(connections.size());
+        return traffic.metrics(connections.size(), socketThreads.inUse());
     }
 
     private void accept(Channel channel, Consumer<ChannelPipeline> http) {
         seats.arrived(channel);
+        channel.closeFuture().addListener(closed -> later(() -> seats.left(channel)));
         Transport.tune(channel);
         if (config.tls() != null) {
             channel.pipeline().addLast(config.tls().accepting(channel.alloc()));
@@ -182,15 +188,28 @@ public final class NettyNetwork implements Network {
 
     /** Any call through the guard makes a turn. */
     void drained() {
-        loop.execute(() -> loop.guard(() -> {}));
+        later(() -> loop.guard(() -> {}));
     }
 
     void deliver(long connection, Frame frame) {
         loop.guard(() -> receiver.accept(frame, connection));
     }
 
-    void flushLater(Connection connection, boolean toPeer) {
-        (toPeer ? toPeers : toClients).add(connection);
+    NodeLoop loop() {
+        return loop;
+    }
+
+    SocketThreads socketThreads() {
+        return socketThreads;
+    }
+
+    /** In a later task, since a connection may close while the node is sending on it. */
+    void checkOn(Peer peer, String address) {
+        later(() -> loop.guard(() -> {
+            if (!peer.isConnected()) {
+                peerLost.accept(address);
+            }
+        }));
     }
 
     void opened(Connection connection) {
@@ -198,7 +217,14 @@ public final class NettyNetwork implements Network {
     }
 
     void closed(Connection connection) {
-        connections.remove(connection.number);
+        later(() -> connections.remove(connection.number));
+    }
+
+    /** From any thread. Socket threads outlive the node's loop by a moment. */
+    private void later(Runnable task) {
+        if (!loop.isShuttingDown()) {
+            loop.execute(task);
+        }
     }
 
     private Connection newConnection(Role role) {

@@ -58,6 +58,7 @@ final class Peer {
             accepted.close();
         }
         accepted = connection;
+        connection.whenClosed(this::check);
         sendWaiting();
     }
 
@@ -66,13 +67,26 @@ final class Peer {
         return connection == null ? waitingBytes : connection.queuedBytes();
     }
 
+    boolean isConnected() {
+        return best() != null;
+    }
+
     boolean isIdle() {
-        return !dialing && best() == null;
+        return !dialing && !isConnected();
+    }
+
+    private void check() {
+        network.checkOn(this, address);
     }
 
     private void dialEnded(@Nullable Connection connection) {
         dialing = false;
         dialed = connection;
+        if (connection == null) {
+            check();
+        } else {
+            connection.whenClosed(this::check);
+        }
         sendWaiting();
     }
 

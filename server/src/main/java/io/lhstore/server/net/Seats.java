@@ -3,8 +3,10 @@ package io.lhstore.server.net;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import java.lang.management.ManagementFactory;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.Set;
 
 /**
  * Shares out the process's file descriptors. Clients get half at most, and an eighth is for strangers: connections that
@@ -19,7 +21,7 @@ final class Seats {
     private final String remedy;
     private final Traffic traffic;
     private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
-    private int clients;
+    private final Set<Channel> clients = new HashSet<>();
 
     Seats(int maxConnections, long descriptors, Traffic traffic) {
         this.traffic = traffic;
@@ -39,13 +41,21 @@ final class Seats {
     /** A stranger may also take a seat that no client has. When none is left, the oldest stranger makes way. */
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing is left to do if closing fails.
     void arrived(Channel channel) {
-        if (clients + strangers.size() >= mostClients + mostStrangers) {
+        if (clients.size() + strangers.size() >= mostClients + mostStrangers) {
             Channel oldest = strangers.removeFirst();
             traffic.refused(oldest.remoteAddress(), "it had asked nothing, and this node " + whyFull());
             oldest.close();
         }
         strangers.add(channel);
-        channel.closeFuture().addListener(closed -> strangers.remove(channel));
+    }
+
+    void left(Channel channel) {
+        strangers.remove(channel);
+        clients.remove(channel);
+    }
+
+    int clients() {
+        return clients.size();
     }
 
     void identified(Channel peer) {
@@ -53,12 +63,11 @@ final class Seats {
     }
 
     boolean admitClient(Channel channel) {
-        if (clients >= mostClients) {
+        if (clients.size() >= mostClients) {
             return false;
         }
         strangers.remove(channel);
-        clients++;
-        channel.closeFuture().addListener(closed -> clients--);
+        clients.add(channel);
         return true;
     }
 

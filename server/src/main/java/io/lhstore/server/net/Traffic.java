@@ -1,6 +1,8 @@
 package io.lhstore.server.net;
 
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -12,9 +14,9 @@ final class Traffic {
     /** The limit of each of {@link #unfinishedBytes}, {@link #queuedForPeers} and {@link #queuedForClients}. */
     final long limitBytes;
 
-    long unfinishedBytes;
-    long queuedForPeers;
-    long queuedForClients;
+    final AtomicLong unfinishedBytes = new AtomicLong();
+    final LongAdder queuedForPeers = new LongAdder();
+    final LongAdder queuedForClients = new LongAdder();
     long framesDropped;
     private long connectionsRefused;
     private int warnings;
@@ -24,23 +26,24 @@ final class Traffic {
     }
 
     /** Strangers choose how often this happens, so the log gets only a few lines a second. */
-    void refused(Object remote, String reason) {
+    synchronized void refused(Object remote, String reason) {
         connectionsRefused++;
         if (warnings++ < WARNINGS_PER_SWEEP) {
             LOG.warn("closed the connection with {}: {}", remote, reason);
         }
     }
 
-    void sweep() {
+    synchronized void sweep() {
         warnings = 0;
     }
 
-    Map<String, Long> metrics(long connections) {
+    synchronized Map<String, Long> metrics(long connections, long socketThreads) {
         return Map.of(
                 "connections", connections,
+                "socket_threads", socketThreads,
                 "connections_refused_total", connectionsRefused,
                 "frames_dropped_total", framesDropped,
-                "network_queued_bytes", queuedForPeers + queuedForClients,
-                "network_unfinished_bytes", unfinishedBytes);
+                "network_queued_bytes", queuedForPeers.sum() + queuedForClients.sum(),
+                "network_unfinished_bytes", unfinishedBytes.get());
     }
 }

@@ -24,6 +24,7 @@ public final class Caller implements AutoCloseable {
     public Caller(Socket socket) throws IOException {
         this.socket = socket;
         socket.setSoTimeout(30_000);
+        socket.setTcpNoDelay(true);
     }
 
     public static Frame ping(long id) {

@@ -59,6 +59,10 @@ final class Endpoint implements AutoCloseable {
                 .syncUninterruptibly();
     }
 
+    void useSocketThreads(int count) {
+        loop.submit(() -> network.socketThreads().use(count)).syncUninterruptibly();
+    }
+
     long metric(String name) {
         return loop.submit(() -> network.metrics().get(name))
                 .syncUninterruptibly()

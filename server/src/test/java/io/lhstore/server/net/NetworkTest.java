@@ -15,10 +15,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class NetworkTest {
@@ -91,10 +94,12 @@ class NetworkTest {
         }
     }
 
-    @Test
-    void aClientThatReadsLateIsHeldBackAndLosesNothing() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aClientThatReadsLateIsHeldBackAndLosesNothing(int socketThreads) throws Exception {
         try (Endpoint node = new Endpoint(null);
                 Caller client = new Caller(node.address).greet()) {
+            node.useSocketThreads(socketThreads);
             CompletableFuture<Void> sending = new CompletableFuture<>();
             Thread.ofVirtual().start(() -> {
                 try {
@@ -113,6 +118,30 @@ class NetworkTest {
             }
             sending.get(10, TimeUnit.SECONDS);
             assertThat(node.metric("frames_dropped_total")).isZero();
+        }
+    }
+
+    @Test
+    void aClientKeepsItsOrderAndAllItsAnswersWhileItsSocketChangesThreads() throws Exception {
+        try (Endpoint node = new Endpoint(null);
+                Caller client = new Caller(node.address).greet()) {
+            Random random = new Random(1);
+            List<Long> asked = new ArrayList<>();
+            List<Long> answered = new ArrayList<>();
+            for (int round = 0; round < 500; round++) {
+                node.useSocketThreads(random.nextInt(4));
+                for (int i = random.nextInt(5); i >= 0; i--) {
+                    asked.add(asked.size() + 1L);
+                    client.send(Caller.ping(asked.getLast()));
+                }
+                while (answered.size() < asked.size()) {
+                    answered.add(client.receive().getResponses(0).getId());
+                }
+            }
+            assertThat(node.received.stream().map(frame -> frame.getRequests(0).getId()))
+                    .isEqualTo(asked);
+            assertThat(answered.stream().sorted()).isEqualTo(asked);
+            await().until(() -> node.metric("network_queued_bytes") == 0);
         }
     }
 

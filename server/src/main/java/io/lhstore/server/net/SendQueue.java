@@ -1,0 +1,68 @@
+package io.lhstore.server.net;
+
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.wire.Frame;
+import io.netty.channel.Channel;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** The frames that one connection has been given and the kernel has not taken. Any thread may count one. */
+final class SendQueue {
+    /** Above the window for large answers, so that a client that is fetching those can still commit. */
+    private static final int STOP_READING_BYTES = 4 * Limits.FRAME_TARGET_BYTES;
+    /** Once a frame of this size has left, answers that were held back may have room. */
+    private static final int LARGE_FRAME_BYTES = 64 << 10;
+
+    private final Channel channel;
+    private final Traffic traffic;
+    private final Runnable drained;
+    private final Consumer<Throwable> failed;
+    private final AtomicLong bytes = new AtomicLong();
+
+    SendQueue(Channel channel, Traffic traffic, Runnable drained, Consumer<Throwable> failed) {
+        this.channel = channel;
+        this.traffic = traffic;
+        this.drained = drained;
+        this.failed = failed;
+    }
+
+    long bytes() {
+        return bytes.get();
+    }
+
+    /** Only frames for a peer are ever dropped, and an empty queue takes one of any size. */
+    boolean isFullForPeer() {
+        long queued = bytes.get();
+        return queued > traffic.limitBytes / 2 || (queued > 0 && traffic.queuedForPeers.sum() > traffic.limitBytes);
+    }
+
+    void count(int change, boolean forPeer) {
+        bytes.addAndGet(change);
+        (forPeer ? traffic.queuedForPeers : traffic.queuedForClients).add(change);
+    }
+
+    /** From the socket's thread, for a frame that has been counted. */
+    void send(Frame frame, boolean forPeer) {
+        int size = frame.getSerializedSize();
+        channel.writeAndFlush(frame).addListener(written -> {
+            count(-size, forPeer);
+            reviewReading(forPeer);
+            if (!written.isSuccess()) {
+                failed.accept(written.cause());
+            } else if (size >= LARGE_FRAME_BYTES) {
+                drained.run();
+            }
+        });
+        reviewReading(forPeer);
+    }
+
+    /** A client that does not take its answers gets to ask nothing more. Two peers doing that would deadlock. */
+    private void reviewReading(boolean peer) {
+        long queued = peer ? 0 : bytes.get();
+        boolean wanted =
+                queued == 0 || (queued <= STOP_READING_BYTES && traffic.queuedForClients.sum() <= traffic.limitBytes);
+        if (wanted != channel.config().isAutoRead()) {
+            channel.config().setAutoRead(wanted);
+        }
+    }
+}
