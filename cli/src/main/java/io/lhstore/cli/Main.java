@@ -48,6 +48,7 @@ public final class Main {
             AdminCommands.Locate.class,
             AdminCommands.Locks.class,
             AdminCommands.Verify.class,
+            RecoverCommand.class,
             UpkeepCommands.Maintenance.class,
             UpkeepCommands.Configure.class,
             BulkCommands.Export.class,

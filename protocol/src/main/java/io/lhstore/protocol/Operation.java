@@ -33,6 +33,9 @@ public enum Operation {
     INSPECT(Target.NODE, Stage.OTHER, Access.CLIENT, 1, Validation::none),
     INIT(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::none),
     ERRAND(Target.NODE, Stage.OTHER, Access.ADMIN, 2, Validation::none),
+    // At level 1, since a cluster that has lost a majority can't finish an upgrade.
+    REBUILD(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::rebuild),
+    FIND_COMMITS(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::none),
     TRUST(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::none),
 
     /** From a newer release. */
@@ -114,6 +117,8 @@ public enum Operation {
             case REMOVE -> REMOVE;
             case CONFIGURE -> CONFIGURE;
             case TRUST -> TRUST;
+            case REBUILD -> REBUILD;
+            case FIND_COMMITS -> FIND_COMMITS;
             case ADVANCE_ORACLE -> ADVANCE_ORACLE;
             case HOLD -> UNKNOWN;
             case ERRAND -> ERRAND;

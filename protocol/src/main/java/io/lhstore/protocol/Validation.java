@@ -1,6 +1,7 @@
 package io.lhstore.protocol;
 
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Rebuild;
 import io.lhstore.protocol.wire.RequestOrBuilder;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,23 @@ final class Validation {
 
     private static boolean isTime(long millis) {
         return millis >= 0 && millis <= Duration.ofDays(3653).toMillis();
+    }
+
+    static @Nullable String rebuild(RequestOrBuilder request) {
+        Rebuild order = request.getAdmin().getRebuild();
+        boolean valid = isTimestamp(order.getTimestamp())
+                && order.getGeneration() > 0
+                && order.getGeneration() <= Generations.LAST
+                && order.getGroupsList().stream().allMatch(Validation::isGroup);
+        return valid ? null : "the timestamp, the generation or a group is out of range";
+    }
+
+    private static boolean isGroup(Rebuild.Group group) {
+        int level = group.getLevel();
+        return level >= 0
+                && level < Integer.SIZE - 1
+                && group.getGroup() >= Groups.ORACLE
+                && group.getGroup() < 1 << level;
     }
 
     private static @Nullable String header(RequestOrBuilder request) {

@@ -104,6 +104,10 @@ public final class Raft {
         return log.last();
     }
 
+    public long lastTerm() {
+        return log.term(log.last());
+    }
+
     /** The newest in the log, committed or not. */
     public Configuration configuration() {
         return log.configuration();
@@ -315,7 +319,8 @@ public final class Raft {
         }
     }
 
-    private void adopt(long newerTerm) {
+    /** Follows nobody in that term, if it is newer. */
+    public void adopt(long newerTerm) {
         if (newerTerm > term) {
             enterTerm(newerTerm, 0);
         }

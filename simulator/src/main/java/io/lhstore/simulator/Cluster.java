@@ -125,6 +125,11 @@ final class Cluster {
         world.after(POLL, this::followTable);
     }
 
+    /** A rebuilt group acknowledges writes while it has only one replica. */
+    void expectLoneReplicas() {
+        durability.expect(1);
+    }
+
     void admin(Host host, AdminRequest.Builder request) {
         probe.ask(host, Request.newBuilder().setAdmin(request), response -> {});
     }

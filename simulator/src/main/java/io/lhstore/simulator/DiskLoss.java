@@ -81,7 +81,10 @@ final class DiskLoss {
                 cluster.layout.replicas(group).stream().map(cluster::host).toList());
         List<Host> emptied = new ArrayList<>();
         // Some node must be left to know of the cluster.
-        int most = Math.min(holders.size(), cluster.running().size() - 1);
+        long members = cluster.running().stream()
+                .filter(host -> host.inspect().getTableVersion() > 0)
+                .count();
+        int most = (int) Math.min(holders.size(), members - 1);
         for (int left = Math.min(most, dice.oneOf(2, 2, 2, 3, 5)); left > 0; left--) {
             emptied.add(holders.remove(dice.nextInt(holders.size())));
         }

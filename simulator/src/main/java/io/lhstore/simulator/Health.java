@@ -188,9 +188,9 @@ final class Health {
     }
 
     private boolean isLost(int group, List<Integer> voters) {
-        Map<Integer, NodeInfo.Replica> replicas = replicasByGroup.getOrDefault(group, Map.of());
         long intact = voters.stream()
-                .filter(id -> replicas.containsKey(id) && !replicas.get(id).getEmptied())
+                .filter(id ->
+                        nodes.containsKey(id) && !nodes.get(id).getEmptiedList().contains(group))
                 .count();
         return 2 * intact <= voters.size();
     }

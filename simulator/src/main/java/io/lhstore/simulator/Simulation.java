@@ -105,6 +105,7 @@ public final class Simulation {
         workload.check();
         if (nemesis.mayHaveCostAMajority() && waitsForALostMajority()) {
             world.count("runs that lost a majority", 1);
+            recover();
             cluster.hosts().forEach(Host::retire);
             return;
         }
@@ -135,6 +136,14 @@ public final class Simulation {
                     () -> "a group lost its leader in a run without faults: " + FrameText.of(message));
         }
         return frame;
+    }
+
+    private void recover() {
+        Rescuer rescuer = new Rescuer(cluster);
+        rescuer.recover();
+        awaitRest();
+        rescuer.writeEverywhere();
+        awaitRest();
     }
 
     private boolean waitsForALostMajority() {

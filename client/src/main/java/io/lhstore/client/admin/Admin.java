@@ -15,6 +15,7 @@ import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Table;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -23,6 +24,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -258,7 +260,7 @@ public final class Admin {
      * @return false if they are still being rebuilt at the deadline; the removal then finishes by itself
      */
     public boolean remove(int id) {
-        change(id, Member::getLeaving, AdminRequest.newBuilder().setRemove(id));
+        beginRemoval(id);
         try {
             return cluster.patiently(() -> {
                 if (member(cluster.layout(), id).getState() != Member.State.REMOVED) {
@@ -269,6 +271,37 @@ public final class Admin {
         } catch (UnavailableException e) {
             return false;
         }
+    }
+
+    /** As {@link #remove}, without waiting for the replicas to be rebuilt. */
+    public void beginRemoval(int id) {
+        change(id, Member::getLeaving, AdminRequest.newBuilder().setRemove(id));
+    }
+
+    /** For groups that have lost a majority of their replicas for good. */
+    public Recovery recovery() {
+        return new Recovery(new Recovery.Link() {
+            @Override
+            public Recovery.View look(Request.Inspect what) {
+                Survey survey = cluster.survey(what);
+                return new Recovery.View(survey.layout(), survey.infos());
+            }
+
+            @Override
+            public CompletableFuture<Response> ask(@Nullable String address, Request request) {
+                return driver.submit(engine -> engine.call(address, request, driver.timeoutMillis()));
+            }
+
+            @Override
+            public Response await(CompletableFuture<Response> answer) {
+                return Driver.join(answer);
+            }
+
+            @Override
+            public void pause(long millis) {
+                Cluster.pause(millis);
+            }
+        });
     }
 
     private void change(int id, Predicate<Member> recorded, AdminRequest.Builder request) {

@@ -23,6 +23,8 @@ import java.util.stream.Collectors;
 final class Diagnosis {
     private static final int GROUPS_NAMED = 4;
 
+    private static final String IF_GONE = " If that can never be, see `lhstore recover`.";
+
     private record ReplicaOf(int group, int node) {}
 
     private final Survey survey;
@@ -246,9 +248,8 @@ final class Diagnosis {
     }
 
     private boolean isEmptied(int group, int node) {
-        NodeInfo.Replica replica = reported.get(new ReplicaOf(group, node));
         NodeInfo info = survey.info(node);
-        return replica != null ? replica.getEmptied() : info != null && info.getRefilling();
+        return info != null && info.getEmptiedList().contains(group);
     }
 
     private String whyNoLeader(int group, List<Integer> voters, List<Integer> down, List<Integer> unproven) {
@@ -260,10 +261,10 @@ final class Diagnosis {
             majorityLost = true;
             return "a majority is lost, since " + nodes(emptied) + " came back empty. It waits rather than serve"
                     + " without commits that only they held. Keep the other disks. If the old disks still exist, put"
-                    + " them back, one node at a time.";
+                    + " them back, one node at a time. Otherwise see `lhstore recover`.";
         }
         if (up < majority) {
-            return "unavailable, with a majority of the replicas down. Start " + nodes(down) + ".";
+            return "unavailable, with a majority of the replicas down. Start " + nodes(down) + "." + IF_GONE;
         }
         List<Integer> blank = voters.stream()
                 .filter(id -> isBlank(group, id) || emptied.contains(id))
@@ -274,7 +275,7 @@ final class Diagnosis {
         if (!blank.isEmpty()) {
             return "waiting under the restart rule: " + nodes(blank) + " came back empty or needs a snapshot, so "
                     + nodes(down) + " may have the only copy of some commits. Start " + nodes(down)
-                    + ", and keep that disk.";
+                    + ", and keep that disk." + IF_GONE;
         }
         return "waiting under the restart rule: " + nodes(unproven) + " restarted without " + nodes(down)
                 + ", and a restarted disk could be an old copy. Start " + nodes(down)

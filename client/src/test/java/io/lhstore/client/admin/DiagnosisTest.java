@@ -174,10 +174,8 @@ class DiagnosisTest {
 
     @Test
     void aLostMajorityIsNamedAndNothingIsSaidToNeedNoAction() {
-        nodes.get(3).clearLeads().setRefilling(true);
-        nodes.get(4)
-                .setRefilling(true)
-                .addReplicas(NodeInfo.Replica.newBuilder().setEmptied(true));
+        nodes.get(3).clearLeads().setRefilling(true).addEmptied(0);
+        nodes.get(4).setRefilling(true).addEmptied(0).addReplicas(NodeInfo.Replica.getDefaultInstance());
         nodes.get(5).addReplicas(NodeInfo.Replica.getDefaultInstance());
         assertThat(status().healthy()).isFalse();
         assertThat(String.join("\n", status().problems()))

@@ -33,6 +33,7 @@ public final class Bucket implements Machine {
     private final Long2ObjectMap<Command> locks = new Long2ObjectOpenHashMap<>();
     private final List<LogPoint> splits;
     private int level;
+    private final long doubt;
     private long fence;
     private long clean;
     private long newest;
@@ -45,6 +46,7 @@ public final class Bucket implements Machine {
         this.services = services;
         level = image.getLevel();
         fence = image.getFence();
+        doubt = image.getDoubt();
         newest = image.getNewest();
         leaseSpan = image.getLeaseSpan();
         splits = new ArrayList<>(image.getSplitsList());
@@ -86,6 +88,11 @@ public final class Bucket implements Machine {
         return fence;
     }
 
+    /** The outcome of a transaction that started before this may have been lost with a majority of the replicas. */
+    public long doubt() {
+        return doubt;
+    }
+
     /** No lock that started below this exists, or ever will. */
     public long clean() {
         if (clean < fence && locks.values().stream().allMatch(lock -> lock.getStart() >= fence)) {
@@ -102,6 +109,11 @@ public final class Bucket implements Machine {
     /** No version or rollback marker is newer than this. */
     public long newest() {
         return newest;
+    }
+
+    @Override
+    public long newestTimestamp() {
+        return locks.values().stream().mapToLong(Command::getStart).reduce(newest, Math::max);
     }
 
     @Override
@@ -180,6 +192,7 @@ public final class Bucket implements Machine {
         return BucketState.newBuilder()
                 .setLevel(level)
                 .setFence(fence)
+                .setDoubt(doubt)
                 .setNewest(newest)
                 .setLeaseSpan(leaseSpan);
     }

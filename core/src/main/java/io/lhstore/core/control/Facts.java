@@ -1,5 +1,6 @@
 package io.lhstore.core.control;
 
+import io.lhstore.protocol.Generations;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.wire.GroupFact;
@@ -118,6 +119,9 @@ final class Facts {
         Placement.Builder edit = placement.toBuilder().setConfigIndex(index).clearReplicas();
         if (heard.hasVoters(target) && heard.reporter() == target.getFirst()) {
             plan.put(edit.addAllReplicas(target).clearTarget());
+        } else if (Generations.isReplaced(placement.getConfigIndex(), index)) {
+            plan.put(edit.addAllReplicas(inOrderOf(placement.getReplicasList(), heard.voters()))
+                    .clearTarget());
         } else if (target.isEmpty() ? index > placement.getConfigIndex() : placement.getConfigIndex() == 0) {
             plan.put(edit.addAllReplicas(inOrderOf(placement.getReplicasList(), heard.voters())));
         }

@@ -18,6 +18,9 @@ final class Inspection {
 
     static void describe(Replicas replicas, Request.Inspect what, NodeInfo.Builder info) {
         for (Replica replica : replicas.all()) {
+            if (replica.raft().isEmptied()) {
+                info.addEmptied(replica.group());
+            }
             Machine machine = replica.machine();
             if (machine == null) {
                 continue;
@@ -59,7 +62,10 @@ final class Inspection {
                 .setLevel(machine.level())
                 .setLeader(raft.leaderId())
                 .setProven(raft.isProven())
-                .setEmptied(raft.isEmptied())
+                .setServing(replica.service() != null)
+                .setLastIndex(raft.lastIndex())
+                .setLastTerm(raft.lastTerm())
+                .setNewest(machine.newestTimestamp())
                 .setTerm(raft.term())
                 .setApplied(raft.applied())
                 .setBytes(replica.bytes())

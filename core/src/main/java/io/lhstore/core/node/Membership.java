@@ -2,17 +2,16 @@ package io.lhstore.core.node;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.control.Genesis;
-import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
-import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketState;
 import io.lhstore.protocol.wire.Configuration;
+import io.lhstore.protocol.wire.Directive;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.LogPoint;
 import io.lhstore.protocol.wire.LogRecord;
@@ -21,7 +20,6 @@ import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.Snapshot;
 import io.lhstore.protocol.wire.Table;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -40,9 +38,6 @@ final class Membership {
     private final Context context;
     private final Replicas replicas;
     private final Period asking;
-
-    /** The groups that the table had here when the disk was found empty, until they are proven here or gone. */
-    private final List<Integer> unfilled = new ArrayList<>();
 
     /** Some node of its own cluster has been heard. */
     private boolean welcomed;
@@ -71,9 +66,29 @@ final class Membership {
         return context.self() != 0;
     }
 
-    /** Whether the disk was empty at this start, and may still lack something that an earlier one held. */
+    /** Whether some group that the table has here has yet to be proven on this disk. */
     boolean isRefilling() {
-        return !unfilled.isEmpty();
+        return replicas.all().stream()
+                .anyMatch(replica -> replica.raft().isEmptied()
+                        && context.layout.replicas(replica.group()).contains(context.self()));
+    }
+
+    /** A node that was given up is told so, since it may be among others like it, with a control group of their own. */
+    boolean turnsAway(Frame frame) {
+        Member sender =
+                frame.getTableVersion() < context.layout.version() ? context.layout.member(frame.getFrom()) : null;
+        if (sender == null || sender.getState() != Member.State.REMOVED) {
+            return false;
+        }
+        Table.Builder notice = context.layout.since(context.layout.version()).toBuilder()
+                .setSince(frame.getTableVersion())
+                .addMembers(sender);
+        context.outbox.send(
+                sender.getAddress(),
+                PeerMessage.newBuilder()
+                        .setDirective(Directive.newBuilder().setTable(notice))
+                        .build());
+        return true;
     }
 
     List<String> seeds() {
@@ -84,7 +99,6 @@ final class Membership {
         if (!asking.isDue()) {
             return;
         }
-        unfilled.removeIf(group -> !isPlacedHere(context.layout.placement(group)) || isProven(group));
         if (!isMember()) {
             seeds.survey(self());
         }
@@ -231,9 +245,6 @@ final class Membership {
         ownership.record(table.getParameters().getCluster(), listed.getId());
         welcomed = true;
         follow(table);
-        table.getPlacementsList().stream()
-                .filter(this::isPlacedHere)
-                .forEach(placement -> unfilled.add(placement.getGroup()));
         for (int group = Groups.ORACLE; group < table.getParameters().getInitialBuckets(); group++) {
             Placement placement = context.layout.placement(group);
             ByteString state = initialState(group, table);
@@ -255,15 +266,9 @@ final class Membership {
                 }
             }
         }
-    }
-
-    private boolean isProven(int group) {
-        Replica replica = replicas.find(group);
-        return replica != null && replica.raft().isProven();
-    }
-
-    private boolean isPlacedHere(@Nullable Placement placement) {
-        return placement != null && Layout.names(placement, context.self());
+        table.getPlacementsList().stream()
+                .filter(placement -> placement.getReplicasList().contains(context.self()))
+                .forEach(placement -> replicas.encounter(placement.getGroup()));
     }
 
     private static @Nullable ByteString initialState(int group, Table table) {

@@ -8,7 +8,7 @@ import io.lhstore.core.io.ProcessView;
 import io.lhstore.core.oracle.Oracle;
 import io.lhstore.core.oracle.OracleWatch;
 import io.lhstore.core.replica.Machine;
-import io.lhstore.core.replica.Replica;
+import io.lhstore.core.replica.Rebuilder;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.routing.Admission;
 import io.lhstore.core.routing.Directory;
@@ -48,6 +48,7 @@ public final class Node {
     private final Reporter reporter;
     private final Checkpoints checkpoints;
     private final Upkeep upkeep;
+    private final CommitSearch commitSearch;
     private final Activities activities;
     private final LockMemory lockMemory;
     private Surroundings surroundings = Surroundings.NONE;
@@ -75,9 +76,10 @@ public final class Node {
         upkeep = new Upkeep(context, replicas, environment.log());
         lockMemory = new LockMemory(context, replicas);
         activities = new Activities(context, replicas);
+        commitSearch = new CommitSearch(context);
         checkpoints.recover();
         if (settings.isOn(Setting.TRUST_DISK)) {
-            trustDisk(false);
+            trustDisk();
         }
     }
 
@@ -93,6 +95,9 @@ public final class Node {
         long cluster = context.layout.parameters().getCluster();
         boolean ours = membership.isMember() && frame.getCluster() == cluster;
         int from = frame.getFrom();
+        if (ours && membership.turnsAway(frame)) {
+            return;
+        }
         if (ours && from != 0 && from != context.self()) {
             receiveFromPeer(from, frame);
         } else if (from == 0) {
@@ -225,8 +230,12 @@ public final class Node {
             case FETCH_TABLE ->
                 Response.newBuilder()
                         .setTable(context.layout.since(request.getFetchTable().getSince()));
+            case REBUILD -> rebuild(request);
+            case FIND_COMMITS ->
+                Response.newBuilder()
+                        .setFoundCommits(commitSearch.poll(request.getAdmin().getFindCommits()));
             case TRUST ->
-                trustDisk(true)
+                trustDisk()
                         ? Response.newBuilder()
                         : refusal(
                                 Code.INVALID, "the node started with an empty or damaged disk, which can't be current");
@@ -245,19 +254,19 @@ public final class Node {
         }
     }
 
-    /**
-     * A replica may be blank because its node missed the split that made it, or because an earlier start found the disk
-     * empty. Only somebody who is asked at the time can know which.
-     */
-    private boolean trustDisk(boolean evenBlanks) {
+    private Response.Builder rebuild(Request request) {
+        String problem = Operation.REBUILD.problem(request);
+        problem = problem != null
+                ? problem
+                : new Rebuilder(context, replicas, request.getAdmin().getRebuild()).run();
+        return problem == null ? Response.newBuilder() : refusal(Code.INVALID, problem);
+    }
+
+    private boolean trustDisk() {
         if (membership.isRefilling()) {
             return false;
         }
-        for (Replica replica : replicas.all()) {
-            if (evenBlanks || replica.raft().lastIndex() > 0) {
-                replicas.trust(replica);
-            }
-        }
+        replicas.all().forEach(replicas::trust);
         return true;
     }
 

@@ -27,6 +27,11 @@ public final class Oracle implements Machine {
     }
 
     @Override
+    public long newestTimestamp() {
+        return ceiling();
+    }
+
+    @Override
     public void apply(ByteString command, Replica replica) {
         Ceiling proposed = decode(command);
         if (proposed.getTimestamp() > ceiling()) {

@@ -20,6 +20,11 @@ public interface Machine {
     /** Starts to serve, with every earlier entry applied and its rows readable. */
     Service serve(Tenure tenure);
 
+    /** The newest that it has stored or, for the oracle, may have issued. */
+    default long newestTimestamp() {
+        return 0;
+    }
+
     /** Of a bucket. */
     default int level() {
         return 0;

@@ -4,6 +4,7 @@ import io.lhstore.core.replica.EventLog.Kind;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Generations;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lh;
@@ -60,6 +61,7 @@ final class Mover {
         } else if (leader != null
                 && replica.service() != null
                 && leader.mayReconfigure()
+                && !Generations.isReplaced(placement.getConfigIndex(), raft.configurationIndex())
                 && placement.getVersion() >= raft.configuration().getEpoch()) {
             step(replica, leader, placement);
         }
@@ -77,6 +79,12 @@ final class Mover {
     boolean isRemoved(int group, long configurationIndex) {
         Placement placement = context.layout.placement(group);
         return placement != null && placement.getConfigIndex() >= configurationIndex && !names(placement);
+    }
+
+    /** Whether the table shows that the group was rebuilt after that point of its log. */
+    boolean isReplaced(int group, long index) {
+        Placement placement = context.layout.placement(group);
+        return placement != null && Generations.isReplaced(index, placement.getConfigIndex());
     }
 
     /** Whether the table lists this node for the group, and not just as the target of a move. */

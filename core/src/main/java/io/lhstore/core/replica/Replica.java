@@ -1,15 +1,18 @@
 package io.lhstore.core.replica;
 
+import com.google.protobuf.MessageLite;
 import io.lhstore.core.io.Encoding;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.replica.EventLog.Kind;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
+import io.lhstore.protocol.Generations;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.Checkpoint;
+import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.LogEntry;
 import io.lhstore.protocol.wire.LogPoint;
 import io.lhstore.protocol.wire.LogRecord;
@@ -190,6 +193,33 @@ public final class Replica {
         adopt(snapshot.getPoint(), replicas.loader.load(group, snapshot.getState()));
     }
 
+    /** Only for a group that is about to be rebuilt: no quorum has said that all of it is committed. */
+    void applyWholeLog() {
+        if (machine != null) {
+            raft.commitThrough(raft.lastIndex());
+            advance();
+        }
+    }
+
+    /** Becomes the group's only voter, with this state and the rows that are in place. */
+    void beginGeneration(long first, MessageLite state) {
+        note(Kind.MOVES, () -> "rebuilt on this node alone, giving up whatever followed entry " + raft.applied());
+        raft.adopt(first);
+        install(Snapshot.newBuilder()
+                .setPoint(LogPoint.newBuilder()
+                        .setIndex(first)
+                        .setTerm(first)
+                        .setConfigurationIndex(first)
+                        .setConfiguration(Configuration.newBuilder().addVoters(context.self())))
+                .setState(state.toByteString())
+                .build());
+        if (raft.isEmptied()) {
+            setEmptied(false);
+        }
+        raft.takeOver();
+        advance();
+    }
+
     /** Leaves a tombstone, which still votes by the log that it had. */
     void discard() {
         log(LogRecord.newBuilder().setDiscard(true));
@@ -236,8 +266,19 @@ public final class Replica {
     }
 
     void receive(int from, RaftMessage message) {
-        raft.receive(from, message);
-        advance();
+        if (!isFromReplacedHistory(message)) {
+            raft.receive(from, message);
+            advance();
+        }
+    }
+
+    /** Disks that were given up for lost may come back, and must get no help from a tombstone or a new replica. */
+    private boolean isFromReplacedHistory(RaftMessage message) {
+        return switch (message.getKind()) {
+            case PRE_VOTE, VOTE -> replicas.mover.isReplaced(group, message.getIndex());
+            case APPEND -> Generations.isReplaced(message.getIndex(), raft.applied());
+            default -> false;
+        };
     }
 
     /** Whether it has served anything since the last time of asking. The control group and the oracle never rest. */

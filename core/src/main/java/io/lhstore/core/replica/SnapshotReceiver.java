@@ -6,6 +6,7 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Messages;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Generations;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.LogPoint;
@@ -93,6 +94,9 @@ final class SnapshotReceiver {
         replica.advance();
         boolean useless = replica.machine() != null ? inLog : point.getIndex() < raft.applied();
         boolean bucket = Groups.isBucket(replica.group());
+        if (bucket) {
+            discardReplacedChildren(replica, offer);
+        }
         boolean busy = !installs.containsKey(replica.group())
                 && installs.size() >= 2 * context.settings.get(Setting.SNAPSHOTS_AT_ONCE);
         // A member that missed the group's move could otherwise revive it on emptied former members.
@@ -114,6 +118,18 @@ final class SnapshotReceiver {
         install.heardAt = context.now();
         installs.put(replica.group(), install);
         return true;
+    }
+
+    /** A history that a rebuild has replaced may have split off buckets which the table never heard of. */
+    private void discardReplacedChildren(Replica parent, SnapshotPart offer) {
+        Replica other = replicas.claiming(Range.of(parent.group(), offer.getLevel()), parent);
+        if (other != null
+                && other.group() > parent.group()
+                && other.machine() != null
+                && Generations.isReplaced(
+                        other.raft().lastIndex(), offer.getPoint().getIndex())) {
+            other.discard();
+        }
     }
 
     private void store(Replica replica, Install install, SnapshotPart part) {

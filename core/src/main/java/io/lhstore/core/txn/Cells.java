@@ -86,6 +86,10 @@ final class Cells {
         return fence;
     }
 
+    long doubt() {
+        return bucket.doubt();
+    }
+
     void raiseFence(long timestamp) {
         if (timestamp > fence) {
             fence = timestamp;

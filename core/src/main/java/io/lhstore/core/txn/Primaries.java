@@ -53,7 +53,9 @@ final class Primaries {
     private void attempt(Call call, Cell cell, boolean notInRows) {
         long start = call.request().getTimestamp();
         if (cell.isLockedBy(start)) {
-            decideLocked(call, cell);
+            if (!refusesInDoubt(call)) {
+                decideLocked(call, cell);
+            }
             return;
         }
         Cell.Outcome known = cell.outcomeOf(start);
@@ -68,9 +70,18 @@ final class Primaries {
                     tell(call, Batch.PAST, outcome);
                 }
             });
-        } else if (!SafePoint.refuses(call, context.safePoint(), context)) {
+        } else if (!SafePoint.refuses(call, context.safePoint(), context) && !refusesInDoubt(call)) {
             decideAbsent(call, cell);
         }
+    }
+
+    /** Neither a lock nor the lack of a record shows that such a transaction did not commit. */
+    private boolean refusesInDoubt(Call call) {
+        if (call.request().getTimestamp() < cells.doubt()) {
+            call.reply(
+                    Code.TOO_OLD, "the transaction began before its bucket was recovered, so its outcome is unknown");
+        }
+        return call.isAnswered();
     }
 
     private void decideLocked(Call call, Cell cell) {

@@ -1,0 +1,86 @@
+package io.lhstore.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.server.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three real nodes, of which two lose their disks: every bucket, the control group and the oracle lose a majority. */
+class RecoverCommandTest {
+    @TempDir
+    Path folder;
+
+    private LocalCluster cluster;
+    private Cli cli;
+
+    @BeforeEach
+    void start() {
+        cluster = LocalCluster.at(folder.resolve("d"))
+                .up(LocalCluster.Options.forTests().nodes(3).buckets(4));
+        cli = new Cli(folder, cluster.addresses());
+        String keys = IntStream.range(0, 200)
+                .mapToObj(i -> "put key" + i + " value" + i + "\n")
+                .collect(Collectors.joining());
+        cli.piped(keys + "commit\n", "txn").ok();
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void emptiedDisksMakeTheClusterWaitUntilItIsRecoveredWhole() throws IOException {
+        String before = cli.run("scan").ok();
+        assertThat(cli.run("verify").ok()).contains("200 keys");
+        for (int node = 1; node <= 2; node++) {
+            cluster.kill(node);
+            Files.move(cluster.data(node), folder.resolve("lost" + node));
+        }
+        cluster.start(1);
+        cluster.start(2);
+
+        cli.run("get", "key1", "--timeout", "5s").fails(3);
+        Cli.Result plan = cli.run("recover");
+        assertThat(plan.code()).isEqualTo(1);
+        assertThat(plan.out())
+                .contains("the oracle", "the control group", "0000000000000000-3fffffffffffffff", "node 3")
+                .contains("writes since", "Nothing was changed");
+        assertThat(cli.run("status").ok()).contains("a majority is lost", "lhstore recover");
+
+        assertThat(cli.run("recover", "--accept-loss").ok()).contains("6 groups were rebuilt");
+        assertThat(cli.run("scan").ok()).isEqualTo(before);
+        try (var store = cluster.builder().connect()) {
+            store.admin().awaitHealthy();
+        }
+        assertThat(cli.run("verify").ok()).contains("200 keys", "0 problems");
+        assertThat(cli.run("recover").ok()).contains("no group has lost a majority");
+    }
+
+    @Test
+    void nodesThatWereGivenUpCannotComeBack() {
+        assertThat(cli.run("verify").ok()).contains("200 keys");
+        cluster.kill(1);
+        cluster.kill(2);
+
+        assertThat(cli.run("recover", "--accept-loss").ok()).contains("node 1 is given up", "node 2 is given up");
+        cli.run("put", "key1", "new").ok();
+        cli.run("node", "remove", "1").ok();
+        try {
+            cluster.start(1);
+        } catch (IllegalStateException e) {
+            assertThat(e).hasMessageContaining("removed");
+        }
+        cluster.running(1).ifPresent(process -> process.onExit().join());
+        assertThat(cluster.log(1)).content().contains("was removed from its cluster");
+        assertThat(cli.run("get", "key1").ok()).isEqualTo("new\n");
+    }
+}

@@ -1,0 +1,134 @@
+package io.lhstore.core.replica;
+
+import com.google.protobuf.MessageLite;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.protocol.Generations;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.wire.BucketState;
+import io.lhstore.protocol.wire.Ceiling;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.Rebuild;
+import io.lhstore.protocol.wire.Table;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries out one order to rebuild groups that have lost their majority. Each begins a {@linkplain Generations
+ * generation} with this node as its only voter, and ordinary repair then gives it the others.
+ */
+public final class Rebuilder {
+    /** The lost oracle may have issued timestamps that nothing stores, a little ahead of its clock. */
+    private static final long ORACLE_MARGIN_MILLIS = 10_000;
+
+    private final Context context;
+    private final Replicas replicas;
+    private final long timestamp;
+    private final long first;
+    private final List<Integer> down;
+
+    /** The groups that are still to be done. */
+    private final NavigableMap<Integer, Integer> levels = new TreeMap<>();
+
+    public Rebuilder(Context context, Replicas replicas, Rebuild order) {
+        this.context = context;
+        this.replicas = replicas;
+        timestamp = order.getTimestamp();
+        down = order.getDownList();
+        first = Generations.first(order.getGeneration());
+        order.getGroupsList().forEach(group -> levels.put(group.getGroup(), group.getLevel()));
+    }
+
+    /** Returns why nothing was done, or null. An order that is repeated changes nothing. */
+    public @Nullable String run() {
+        levels.keySet().removeIf(group -> replicas.encounter(group).raft().lastIndex() >= first);
+        for (int group : levels.keySet()) {
+            int leader = replicas.encounter(group).raft().leaderId();
+            if (leader != 0) {
+                return "%s is not lost: node %d hears from its leader, node %d"
+                        .formatted(Groups.name(group), context.self(), leader);
+            }
+        }
+        // What the survivor has acknowledged may have been committed without its hearing so.
+        levels.keySet().forEach(group -> replicas.encounter(group).applyWholeLog());
+        while (!levels.isEmpty()) {
+            Map.Entry<Integer, Integer> next = levels.pollFirstEntry();
+            Replica replica = replicas.encounter(next.getKey());
+            Machine machine = replica.machine();
+            MessageLite saved = machine == null ? null : machine.save();
+            switch (replica.group()) {
+                case Groups.CONTROL -> replica.beginGeneration(first, table());
+                case Groups.ORACLE -> replica.beginGeneration(first, ceiling(saved));
+                default ->
+                    rebuild(
+                            replica,
+                            saved instanceof BucketState state ? state : empty(replica, next.getValue()),
+                            next.getValue());
+            }
+        }
+        return null;
+    }
+
+    /** Every entry is given as changed, since a node may have followed the lost history further than this one. */
+    private Table table() {
+        Table.Builder table = context.layout.since(0).toBuilder().setVersion(first);
+        table.getPlacementsBuilderList().forEach(placement -> placement.setVersion(first));
+        table.getMembersBuilderList().stream()
+                .filter(member -> down.contains(member.getId()) && member.getState() == Member.State.UP)
+                .forEach(member -> member.setState(Member.State.DOWN));
+        return table.build();
+    }
+
+    private Ceiling ceiling(@Nullable MessageLite saved) {
+        Ceiling old = saved instanceof Ceiling survived ? survived : Ceiling.getDefaultInstance();
+        long known = Math.max(Math.max(timestamp, old.getTimestamp()), Timestamps.ofMillis(context.clock.wall()));
+        return old.toBuilder()
+                .setTimestamp(known + Timestamps.ofMillis(ORACLE_MARGIN_MILLIS))
+                .build();
+    }
+
+    /** Whatever else claims the range here is a leftover from before a split. */
+    private BucketState empty(Replica replica, int level) {
+        Range range = Range.of(replica.group(), level);
+        for (Replica other = replicas.claiming(range, null); other != null; other = replicas.claiming(range, null)) {
+            other.discard();
+        }
+        return BucketState.newBuilder().setLevel(level).build();
+    }
+
+    /** The halves that the bucket has split off since are rebuilt from the same rows if they are lost too. */
+    private void rebuild(Replica replica, BucketState survived, int level) {
+        replica.beginGeneration(first, narrow(survived, replica.group(), Math.max(level, survived.getLevel())));
+        for (int missed = survived.getLevel(); missed < level; missed++) {
+            Replica child = replicas.encounter(Lh.child(replica.group(), missed));
+            Integer childLevel = levels.remove(child.group());
+            if (childLevel != null) {
+                rebuild(child, narrow(survived, child.group(), missed + 1), childLevel);
+            } else {
+                // Claims the rows, in order to drop them.
+                child.beginInstall(missed + 1);
+                child.discard();
+            }
+        }
+    }
+
+    private BucketState narrow(BucketState state, int bucket, int level) {
+        Range range = Range.of(bucket, level);
+        return state.toBuilder()
+                .setLevel(level)
+                .setFence(Math.max(state.getFence(), timestamp))
+                .setDoubt(timestamp)
+                .clearSplits()
+                .clearLocks()
+                .addAllLocks(state.getLocksList().stream()
+                        .filter(lock -> range.contains(Keys.position(lock.getKey())))
+                        .toList())
+                .build();
+    }
+}
