@@ -47,8 +47,9 @@ public record MemoryBudget(long bytes) {
         return bytes < 2 * MINIMUM;
     }
 
+    /** Beyond memory each waits for the disk, so this is the depth of its queue. */
     int readThreads() {
-        return isSmall() ? 4 : 8;
+        return isSmall() ? 8 : 16;
     }
 
     /** The defaults, lowered to what the heap can hold. */

@@ -7,6 +7,7 @@ import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
 import io.lhstore.protocol.Range;
+import io.lhstore.storage.gc.Census;
 import io.lhstore.storage.gc.Collector;
 import io.lhstore.storage.gc.Compactor;
 import io.lhstore.storage.gc.ValueCleaner;
@@ -19,6 +20,7 @@ import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.NativeLibrary;
 import io.lhstore.storage.rocks.State;
 import io.lhstore.storage.rows.Clears;
+import io.lhstore.storage.rows.DeadRanges;
 import io.lhstore.storage.rows.RangeExport;
 import io.lhstore.storage.rows.RowWriter;
 import io.lhstore.storage.rows.Scans;
@@ -58,6 +60,7 @@ final class RocksRows implements Rows, AutoCloseable {
     private final RowWriter writer;
     private final Scans scans;
     private final Collector collector;
+    private final Census census;
     private final ValueCleaner cleaner;
     private final Compactor compactor;
     private final List<RangeExport> exports = new CopyOnWriteArrayList<>();
@@ -72,7 +75,12 @@ final class RocksRows implements Rows, AutoCloseable {
         sample = new SizeSample(State.SAMPLE.read(database));
         long floor = NativeLibrary.historyFloor(database.rocks, database.versions);
         try {
-            values = new ValueLog(folder.resolve(VALUES), State.VALUES.read(database), floor, disk);
+            values = new ValueLog(
+                    folder.resolve(VALUES),
+                    State.VALUES.read(database),
+                    State.VALUE_RANGES.read(database),
+                    floor,
+                    disk);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -80,11 +88,13 @@ final class RocksRows implements Rows, AutoCloseable {
         cache = new NewestCache(database.tuning.newestCacheBytes);
         filter = new KeyFilter(database);
         reader = new VersionReader(database, staging, clears, values, cache, filter);
-        writer = new RowWriter(database, staging, values, reader, clears, sample);
+        DeadRanges dead = new DeadRanges();
+        writer = new RowWriter(database, staging, values, reader, clears, sample, dead);
         scans = new Scans(database, staging, clears, reader, writer);
-        collector = new Collector(database, writer, reader);
-        cleaner = new ValueCleaner(database, values, reader, writer, sample, disk);
-        compactor = new Compactor(database, writer, sample);
+        collector = new Collector(database, writer, reader, sample, dead);
+        census = new Census(values, sample);
+        cleaner = new ValueCleaner(database, values, reader, writer, sample, census, disk);
+        compactor = new Compactor(database, writer, dead);
     }
 
     static void create(Path folder, long memoryBytes, Disk disk) throws IOException {
@@ -191,19 +201,22 @@ final class RocksRows implements Rows, AutoCloseable {
                 }
             }
             floor = collector.raiseFloor(floor);
-            reader.observeLargeBytes(sample.largeBytesAtMost());
+
             cleaner.clean(floor);
             compactor.consider(floor);
-            collector.sweepNotes(safePoint);
+
             filter.buildSome();
             if (writer.flushedStamp() < Math.min(safePoint, writer.stamp())) {
                 writer.flush();
             }
+            collector.sweepNotes(safePoint);
         });
     }
 
     @Override
     public long[] sizes(List<Range> ranges) {
+        // A young node is not asked to collect, and may grow fast.
+        census.refresh();
         return sample.sizes(ranges);
     }
 
@@ -223,7 +236,7 @@ final class RocksRows implements Rows, AutoCloseable {
         metrics.put("rows_value_file_bytes", values.bytes());
         metrics.put("rows_value_written_bytes_total", values.bytesWritten());
         metrics.put("rows_value_moved_bytes_total", cleaner.bytesMoved());
-        metrics.put("rows_value_sweeps_total", cleaner.sweeps());
+
         return metrics;
     }
 

@@ -33,11 +33,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(300)
 class RocksRowsTest extends RowsContract {
@@ -167,9 +170,9 @@ class RocksRowsTest extends RowsContract {
         assertThat(peak).isLessThan(12 * 4000 * 1117L);
     }
 
-    /** With more keys than the cache holds, the cleaner sweeps them, over several calls with writes in between. */
+    /** The cleaner surveys a range and moves its values over several calls, with writes and clears in between. */
     @Test
-    void noValueIsLostWhenTheCleanerSweeps() {
+    void noValueIsLostWhileTheCleanerWorks() {
         int keys = 30_000;
         long[] commits = new long[keys];
         IntFunction<Version> newest = i -> version(key("row" + i, ""), commits[i], (i + ":").repeat(i % 2 * 300));
@@ -197,7 +200,7 @@ class RocksRowsTest extends RowsContract {
                 }
             }
         }
-        assertThat(metric("rows_value_sweeps_total")).isGreaterThan(1);
+        assertThat(metric("rows_value_moved_bytes_total")).isGreaterThan(10 << 20);
         for (int i = 0; i < keys; i++) {
             assertThat(rows.read(key("row" + i, ""), NOW)).isEqualTo(commits[i] == 0 ? null : newest.apply(i));
         }
@@ -216,6 +219,63 @@ class RocksRowsTest extends RowsContract {
         collectUntil(1 << 30, () -> drain(rows.export(Range.ALL)).size() == 1);
         collectUntil(1 << 30, () -> metric("rows_value_file_bytes") + metric("rows_table_file_bytes") < 4 << 20);
         assertThat(drain(restart().export(Range.ALL))).containsExactly(version(KEY, 30, "k".repeat(6000)));
+    }
+
+    /** A quarter of the rows go, as small values and as large ones, and nothing is written afterwards. */
+    @ParameterizedTest
+    @CsvSource({"300, true", "300, false", "3000, true", "3000, false"})
+    void spaceComesBackAfterAMoveOrAMassDeletion(int valueBytes, boolean moved) throws InterruptedException {
+        int count = (40 << 20) / valueBytes;
+        Random random = new Random(1);
+        writeAll(count, i -> new Version(key("row" + i, ""), 9, 10, noise(random, valueBytes)));
+        rows.flush();
+        LongSupplier fileBytes = () -> metric("rows_value_file_bytes") + metric("rows_table_file_bytes");
+        long before = fileBytes.getAsLong();
+        if (moved) {
+            IntStream.range(0, 16).forEach(i -> write(new Clear(Range.of(4 * i + 1, 6))));
+        } else {
+            writeAll(count / 4, i -> version(key("row" + 4 * i, ""), 20, null));
+        }
+        AtomicLong safePoint = new AtomicLong(1 << 30);
+        while (fileBytes.getAsLong() > before * 8 / 10) {
+            rows.collect(safePoint.incrementAndGet());
+
+            Thread.sleep(10);
+        }
+        assertThat(drain(restart().export(Range.ALL)).size()).isCloseTo(count * 3 / 4, withinPercentage(2));
+    }
+
+    private static ByteString noise(Random random, int bytes) {
+        byte[] noise = new byte[bytes];
+        random.nextBytes(noise);
+        return ByteString.copyFrom(noise);
+    }
+
+    @Test
+    void theTombstonesOfAQueueRowGoSoonAfterTheSafePoint() throws InterruptedException {
+        Random random = new Random(1);
+        writeAll(200_000, i -> new Version(key("row" + i, ""), 9, 10, noise(random, 100)));
+        IntFunction<ByteString> item = i -> key("queue", "%06d".formatted(i));
+        writeAll(51_000, i -> version(item.apply(i), 20, "v"));
+        writeAll(50_000, i -> version(item.apply(i), 30, null));
+        ByteString row = key("queue", "");
+        LongSupplier queue = () -> fastest(() -> rows.scan(row, row, -1, NOW, 10, 1 << 20));
+        LongSupplier clean = () -> fastest(() -> rows.scan(item.apply(50_000), row, -1, NOW, 10, 1 << 20));
+        rows.flush();
+        assertThat(queue.getAsLong()).isGreaterThan(10 * clean.getAsLong());
+        // It stays below the stamps that the clean-up itself takes, as on a node that is being written to.
+        collectUntil(360_000, () -> queue.getAsLong() < 3 * clean.getAsLong());
+        assertThat(scan(row, Range.ALL, NOW, 100)).hasSize(1000);
+    }
+
+    private static long fastest(Runnable work) {
+        long fastest = Long.MAX_VALUE;
+        for (int i = 0; i < 10; i++) {
+            long began = System.nanoTime();
+            work.run();
+            fastest = Math.min(fastest, System.nanoTime() - began);
+        }
+        return fastest;
     }
 
     @Test

@@ -12,7 +12,7 @@ import net.jpountz.lz4.LZ4SafeDecompressor;
  * Values as nodes hold them: a byte that says how, then the value itself, or its length and an LZ4 block. Compressing
  * here, once, saves those bytes on the network and on the disk of every replica.
  */
-final class ValueCodec {
+public final class ValueCodec {
     private static final byte PLAIN = 0;
     private static final byte LZ4 = 1;
     private static final int LZ4_HEADER_BYTES = 1 + Integer.BYTES;
@@ -31,7 +31,7 @@ final class ValueCodec {
 
     private ValueCodec() {}
 
-    static ByteString pack(ByteString value) {
+    public static ByteString pack(ByteString value) {
         int size = value.size();
         if (size >= SMALLEST_COMPRESSED) {
             byte[] packed = new byte[LZ4_HEADER_BYTES + Codec.COMPRESSOR.maxCompressedLength(size)];

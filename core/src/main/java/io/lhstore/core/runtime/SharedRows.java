@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SharedRows {
     /** Enough to spread the cost of a hand-off, and few enough to keep a cold disk's queue busy. */
-    private static final int READS_PER_TASK = 32;
+    private static final int READS_PER_TASK = 8;
 
     private static final int ROW_OVERHEAD_BYTES = 64;
 

@@ -18,6 +18,7 @@ import picocli.CommandLine.Command;
             Failover.class,
             Overload.class,
             LargeInputs.class,
+            Fill.class,
         })
 public final class Experiments {
     private Experiments() {}

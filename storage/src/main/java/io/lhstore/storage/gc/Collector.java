@@ -1,9 +1,13 @@
 package io.lhstore.storage.gc;
 
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Timestamps;
+import io.lhstore.storage.memory.SizeSample;
 import io.lhstore.storage.record.Note;
 import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.NativeLibrary;
+import io.lhstore.storage.rows.DeadRanges;
 import io.lhstore.storage.rows.RowWriter;
 import io.lhstore.storage.rows.VersionReader;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +19,14 @@ import org.slf4j.LoggerFactory;
 /** Lets go of what the safe point has passed. Old versions cost nothing here: compactions drop them as they go. */
 public final class Collector {
     private static final Logger LOG = LoggerFactory.getLogger(Collector.class);
-    private static final int NOTES_PER_CALL = 20_000;
+    private static final int NOTES_PER_CALL = 40_000;
+    private static final long SWEEP_MILLIS = 10_000;
+    private static final int NOTES_PER_MILLI_OF_REST = 50;
 
     private final Database database;
     private final RowWriter writer;
     private final VersionReader reader;
+    private final Tombstones tombstones;
 
     /** Reads below this stamp are refused, and RocksDB keeps only each key's last version below it. */
     private long floor;
@@ -27,10 +34,14 @@ public final class Collector {
     /** Where the sweep of the notes goes on, or null between sweeps. */
     private byte @Nullable [] cursor;
 
-    /** The next sweep waits until all that the last one saw has expired, so each note is visited about twice. */
-    private long nextSweep;
+    // Of the last sweep: the safe point and the last stamp when it began, and how many notes it left.
+    private long sweptAt;
+    private long sweptStamp;
 
-    public Collector(Database database, RowWriter writer, VersionReader reader) {
+    private long notesLeft;
+
+    public Collector(Database database, RowWriter writer, VersionReader reader, SizeSample sample, DeadRanges dead) {
+        tombstones = new Tombstones(sample, dead);
         this.database = database;
         this.writer = writer;
         this.reader = reader;
@@ -51,10 +62,14 @@ public final class Collector {
         return floor;
     }
 
+    /** The notes that were staged below the safe point must have been drained. */
     public void sweepNotes(long safePoint) throws RocksDBException {
-        if (cursor == null && safePoint > nextSweep) {
+        if (cursor == null && isSweepDue(safePoint)) {
             cursor = new byte[0];
-            nextSweep = Math.max(safePoint, writer.stamp());
+            sweptAt = safePoint;
+            notesLeft = 0;
+            sweptStamp = writer.stamp();
+            tombstones.review(sweptStamp);
         }
         if (cursor == null) {
             return;
@@ -63,11 +78,25 @@ public final class Collector {
             notes.seek(cursor);
             for (int seen = 0; seen < NOTES_PER_CALL && Database.hasEntry(notes); seen++, notes.next()) {
                 Note note = Note.decode(notes.key());
-                if (note.time() < safePoint) {
-                    writer.expire(note);
+                if (note.time() >= safePoint) {
+                    notesLeft++;
+                    continue;
+                }
+                long expired = writer.expire(note);
+                if (expired != 0) {
+                    tombstones.count(Keys.position(note.key()), expired);
                 }
             }
             cursor = Database.hasEntry(notes) ? notes.key() : null;
         }
+        if (cursor == null) {
+            tombstones.sweptBelow(sweptAt);
+        }
+    }
+
+    /** The more notes are waiting, the rarer the sweeps, which keeps a long retention time cheap. */
+    private boolean isSweepDue(long safePoint) {
+        long rest = Timestamps.ofMillis(SWEEP_MILLIS + notesLeft / NOTES_PER_MILLI_OF_REST);
+        return safePoint > Math.min(sweptAt + rest, Math.max(sweptAt, sweptStamp));
     }
 }

@@ -1,10 +1,15 @@
 package io.lhstore.storage.gc;
 
-import io.lhstore.storage.memory.SizeSample;
+import io.lhstore.protocol.Range;
 import io.lhstore.storage.os.ThreadPriority;
 import io.lhstore.storage.rocks.Database;
+import io.lhstore.storage.rows.DeadRanges;
 import io.lhstore.storage.rows.RowWriter;
 import io.lhstore.storage.rows.Staging;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -14,57 +19,83 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
 /**
- * RocksDB compacts only while it is written to. This starts a full compaction when much has been written over, deleted
- * or cleared, the safe point has passed it, and too little is being written for RocksDB to get to it soon.
+ * RocksDB compacts only where writes pile up. This has it compact the ranges that were cleared or largely deleted, which
+ * it does a few tables at a time however wide they are.
  */
 public final class Compactor implements AutoCloseable {
-    private static final long MIN_DEAD_BYTES = 1 << 20;
+    /** Compacting a range rewrites the tables at its ends whole, so ranges that are closer than this go together. */
+    private static final int TABLES_BETWEEN = 2;
+
+    /** Each round first merges the newest tables, so a busy queue row must not start one after another. */
+    private static final int REST_PER_WORK = 10;
+
+    private static final Duration LONGEST_REST = Duration.ofSeconds(30);
 
     private final Database database;
     private final RowWriter writer;
-    private final SizeSample sample;
+    private final DeadRanges dead;
     private final CompactRangeOptions options = new CompactRangeOptions()
             .setExclusiveManualCompaction(false)
+            .setAllowWriteStall(true)
             .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
     private final ExecutorService thread =
             Executors.newSingleThreadExecutor(ThreadPriority.BACKGROUND.threads("rows-compact"));
-    private CompletableFuture<?> running = CompletableFuture.completedFuture(true);
 
-    /** The dead bytes as they were at a stamp. They can be dropped once the floor is above it. */
-    private long dead;
+    /** Gives the time at which the next round may begin. */
+    private CompletableFuture<Long> round = CompletableFuture.completedFuture(System.nanoTime());
 
-    private long deadAt;
-
-    public Compactor(Database database, RowWriter writer, SizeSample sample) {
+    public Compactor(Database database, RowWriter writer, DeadRanges dead) {
         this.database = database;
         this.writer = writer;
-        this.sample = sample;
+        this.dead = dead;
     }
 
-    public void consider(long floor) {
-        if (!running.isDone() || floor <= deadAt) {
-            return;
-        }
-        Staging.join(running);
-        if (dead > sample.total() / 2 + MIN_DEAD_BYTES
-                && sample.deadBytes() - dead < Math.min(dead, sample.total()) / 8 + MIN_DEAD_BYTES) {
-            sample.forgetDeadBytes(dead);
-            running = CompletableFuture.runAsync(this::compact, thread);
-        }
-        dead = sample.deadBytes();
-        deadAt = writer.stamp();
-    }
-
-    private void compact() {
-        try {
-            database.rocks.compactRange(database.versions, null, null, options);
-            database.rocks.compactRange(database.notes, null, null, options);
-        } catch (RocksDBException e) {
-            // Other failures, such as too little room, only put the work off; one that matters also fails writes.
-            if (Database.is(e, Status.Code.Corruption)) {
-                throw database.failure(e);
+    public void consider(long floor) throws RocksDBException {
+        if (round.isDone() && Staging.join(round) - System.nanoTime() <= 0) {
+            List<Range> due = dead.takeBelow(floor);
+            if (!due.isEmpty()) {
+                writer.drain();
+                round = CompletableFuture.supplyAsync(() -> compact(due, floor), thread);
             }
         }
+        database.pace(!round.isDone());
+    }
+
+    private long compact(List<Range> ranges, long floor) {
+        long began = System.nanoTime();
+        for (Range range : joinNeighbours(ranges)) {
+            byte[] start = Database.startOf(range);
+            byte[] end = Database.after(range.last());
+            try {
+                database.rocks.compactRange(database.versions, start, end, options);
+                database.rocks.compactRange(database.notes, start, end, options);
+            } catch (RocksDBException e) {
+                if (Database.is(e, Status.Code.Corruption)) {
+                    throw database.failure(e);
+                }
+                // Other failures, such as too little room, only put the work off; one that matters also fails writes.
+                dead.add(range, floor);
+            }
+        }
+        long now = System.nanoTime();
+        return now + Math.min(REST_PER_WORK * (now - began), LONGEST_REST.toNanos());
+    }
+
+    private Deque<Range> joinNeighbours(List<Range> ranges) {
+        Deque<Range> joined = new ArrayDeque<>();
+        for (Range range : ranges) {
+            Range last = joined.peekLast();
+            if (last != null
+                    && (last.overlaps(range)
+                            || database.tableBytesIn(new Range(last.last(), range.first()))
+                                    < TABLES_BETWEEN * database.tuning.tableBytes)) {
+                joined.removeLast();
+                joined.add(new Range(last.first(), last.contains(range.last()) ? last.last() : range.last()));
+            } else {
+                joined.add(range);
+            }
+        }
+        return joined;
     }
 
     @Override

@@ -13,50 +13,57 @@ import org.rocksdb.RocksIterator;
 /**
  * One Bloom filter over all keys, which answers for an absent key in one step, where RocksDB asks a filter for each of
  * its sorted runs. It is not stored: after a start it excludes nothing until the stored keys have been gone through.
+ * It is for nodes whose keys fit in memory, and gives up once it is full.
  */
 public final class KeyFilter {
     private static final int KEYS_PER_CALL = 100_000;
 
     /** With more keys than this, the filter would exclude too few to be worth building. */
-    private static final int KEYS_PER_WORD = 24;
+    private static final int KEYS_PER_WORD = 12;
 
     private final Database database;
     private final AtomicLongArray words;
     private volatile boolean complete;
+    private volatile boolean full;
 
-    /** Where the building goes on, or null if it does not. */
-    private byte @Nullable [] cursor;
+    /** For how many more keys. The writer and the builder may lose each other's counts, which does no harm. */
+    private long room;
+
+    /** Where the building goes on, or null once it is done. */
+    private byte @Nullable [] cursor = {};
 
     public KeyFilter(Database database) throws RocksDBException {
         this.database = database;
         words = new AtomicLongArray((int) (database.tuning.keyFilterBytes / Long.BYTES));
-        if (database.estimateKeys() < (long) KEYS_PER_WORD * words.length()) {
-            cursor = new byte[0];
-        }
+        room = (long) KEYS_PER_WORD * words.length();
+        full = room == 0;
         // A young node is not asked to collect for a while, and has few keys.
         buildSome();
     }
 
     /** Returns whether the key was excluded until now. */
     public boolean add(FlatKey key) {
-        if (hasBits(key)) {
+        if (full || hasBits(key)) {
             return false;
         }
         words.accumulateAndGet(wordOf(key), bitsOf(key), (word, bits) -> word | bits);
+        if (--room <= 0) {
+            full = true;
+        }
         return complete;
     }
 
     public boolean excludes(FlatKey key) {
-        return complete && !hasBits(key);
+        return complete && !full && !hasBits(key);
     }
 
     /** Brings the key's word into the processor's cache. The result means nothing. */
     public long touch(FlatKey key) {
-        return words.getPlain(wordOf(key));
+        return full ? 0 : words.getPlain(wordOf(key));
     }
 
     public void buildSome() throws RocksDBException {
-        if (cursor == null) {
+        if (cursor == null || full) {
             return;
         }
         try (View view = View.until(Database.after(Range.ALL.last()), null);

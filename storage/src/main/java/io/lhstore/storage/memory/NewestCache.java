@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest version, or the absence of one, for keys that were lately read, made, or given a large value. A lookup in
+ * The newest version, or the absence of one, for keys that were lately read or made. A lookup in
  * RocksDB misses the processor's cache some thirty times even when all is in memory, and one here does twice.
  *
  * <p>Entries are appended to a ring, which writes over the oldest. One that is read near the ring's end is appended
@@ -25,16 +25,6 @@ import org.jspecify.annotations.Nullable;
  * takes no lock: it checks afterwards that neither the ring nor an overwrite has come to what it read.
  */
 public final class NewestCache implements AutoCloseable {
-    /** What a write says about whether its key will be looked up. */
-    public enum Demand {
-        /** It gets an entry. */
-        CERTAIN,
-        /** It gets an entry on trial, which the next write drops unless it has been read by then. */
-        POSSIBLE,
-        /** It keeps an entry that it has earned, and gets no other. */
-        UNKNOWN
-    }
-
     /** The range's entries below the offset are void. */
     private record Cleared(Range range, long offset) {}
 
@@ -166,8 +156,11 @@ public final class NewestCache implements AutoCloseable {
         }
     }
 
-    /** To be called for each write, once a lookup would find it. Most keys that are written are not read soon. */
-    public synchronized void written(FlatKey key, ByteBuffer value, Demand demand) {
+    /**
+     * To be called for each write, once a lookup would find it. Most keys that are written are not read soon. So a key
+     * keeps an entry that it has earned, and a new key gets one on trial, which its next write drops unless it was read.
+     */
+    public synchronized void written(FlatKey key, ByteBuffer value, boolean isNew) {
         tickets.setRelease(ticketOf(key), ticket(key) + 1);
         long at = slotOf(key);
         long slot = slotAt(at);
@@ -175,9 +168,9 @@ public final class NewestCache implements AutoCloseable {
         if (earned && overwrite(offsetOf(slot), key, value)) {
             return;
         }
-        if (earned || demand == Demand.CERTAIN) {
+        if (earned) {
             put(at, key, value, EARNED);
-        } else if (demand == Demand.POSSIBLE) {
+        } else if (isNew) {
             put(at, key, value, 0);
         } else if (hasTag(slot, key)) {
             SLOTS.setRelease(slots, at, slot & TAG);

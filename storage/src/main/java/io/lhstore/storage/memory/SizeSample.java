@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMaps;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -26,6 +27,9 @@ public final class SizeSample {
     private static final int MAX_ENTRIES = 1 << 21;
     private static final int UNIT_BITS = 6;
 
+    /** A large value's key and address take about this share of its bytes in the tables, at most. */
+    private static final int POINTER_SHARE = 16;
+
     private static final class Entries extends Long2IntOpenHashMap {
         private static final long serialVersionUID = 1;
 
@@ -41,7 +45,10 @@ public final class SizeSample {
     private int logUnit;
     private long total;
     private long large;
-    private long dead;
+
+    private long removedLarge;
+    private long everRemovedLarge;
+    private long deletedTable;
     private boolean changed;
 
     /** The ranges last asked for cut the positions into pieces, whose bytes are kept up to date. */
@@ -54,7 +61,7 @@ public final class SizeSample {
         if (saved.hasRemaining()) {
             capacity = saved.getInt();
             logUnit = saved.getInt();
-            dead = saved.getLong();
+            removedLarge = saved.getLong();
             entries.ensureCapacity(saved.remaining() / (Long.BYTES + Integer.BYTES));
         }
         while (saved.hasRemaining()) {
@@ -66,7 +73,9 @@ public final class SizeSample {
     /** The key now takes so many bytes, or 0 if it was deleted. */
     public synchronized void record(FlatKey key, int bytes) {
         long id = idOf(key);
-        dead += set(id, entry(id, bytes));
+        int old = set(id, entry(id, bytes));
+        countRemoved(bytes < Stored.LARGE_BYTES ? largeWeight(old) : 0);
+        deletedTable += bytes == 0 ? tableBytes(weight(old), largeWeight(old)) : 0;
         if (total >> logUnit > capacity) {
             logUnit++;
             thin();
@@ -84,12 +93,24 @@ public final class SizeSample {
         return (key.position & -1L << 32) | key.hash >>> 32;
     }
 
-    public synchronized void clear(Range range) {
-        for (long id : entries.keySet().toLongArray()) {
+    /** Returns whether the range held anything. */
+    public synchronized boolean clear(Range range) {
+        long totalBefore = total;
+        long largeBefore = large;
+        LongArrayList inRange = new LongArrayList();
+        entries.keySet().forEach((long id) -> {
             if (range.contains(id)) {
-                dead += set(id, 0);
+                inRange.add(id);
             }
-        }
+        });
+        inRange.forEach((long id) -> set(id, 0));
+        countRemoved(largeBefore - large);
+        return total < totalBefore;
+    }
+
+    private void countRemoved(long largeBytes) {
+        removedLarge += largeBytes;
+        everRemovedLarge += largeBytes;
     }
 
     public synchronized long total() {
@@ -102,14 +123,48 @@ public final class SizeSample {
         return large + (long) (4 * Math.sqrt(large * unit) + 16 * unit);
     }
 
-    /** The bytes that were written over, deleted or cleared. */
-    public synchronized long deadBytes() {
-        return dead;
+    /** A copy, so that the writer need not wait while it is sorted. */
+    public LargeSizes largeSizes() {
+        LongArrayList sampled = new LongArrayList();
+        synchronized (this) {
+            Long2IntMaps.fastForEach(entries, e -> {
+                if (largeWeight(e.getIntValue()) > 0) {
+                    sampled.add((e.getLongKey() & -1L << 32) | largeWeight(e.getIntValue()));
+                }
+            });
+        }
+        return new LargeSizes(sampled.toLongArray());
     }
 
-    public synchronized void forgetDeadBytes(long bytes) {
-        dead -= bytes;
-        changed = true;
+    /** The bytes of large values that were deleted or cleared since the opening. */
+    public synchronized long everRemovedLargeBytes() {
+        return everRemovedLarge;
+    }
+
+    /** The bytes of large values that were deleted or cleared, and whose space is still to be given back. */
+    public synchronized long removedLargeBytes() {
+        return removedLarge;
+    }
+
+    /** Takes so many off, if that is more than none. */
+    public synchronized void forgetRemovedLargeBytes(long bytes) {
+        long forgotten = Math.clamp(bytes, 0, removedLarge);
+        removedLarge -= forgotten;
+        changed |= forgotten > 0;
+    }
+
+    /** The live bytes that RocksDB holds, before compression. */
+    public synchronized long tableBytes() {
+        return tableBytes(total, large);
+    }
+
+    /** How much of {@link #tableBytes} has been deleted since the opening. */
+    public synchronized long deletedTableBytes() {
+        return deletedTable;
+    }
+
+    private static long tableBytes(long all, long large) {
+        return all - large + large / POINTER_SHARE;
     }
 
     public synchronized long[] sizes(List<Range> ranges) {
@@ -134,7 +189,7 @@ public final class SizeSample {
         changed = false;
         ByteBuffer out =
                 ByteBuffer.allocate(2 * Integer.BYTES + Long.BYTES + entries.size() * (Long.BYTES + Integer.BYTES));
-        out.putInt(capacity).putInt(logUnit).putLong(dead);
+        out.putInt(capacity).putInt(logUnit).putLong(removedLarge);
         Long2IntMaps.fastForEach(entries, e -> out.putLong(e.getLongKey()).putInt(e.getIntValue()));
         return out.array();
     }
@@ -157,8 +212,8 @@ public final class SizeSample {
         return entry >>> UNIT_BITS >= Stored.LARGE_BYTES ? weight(entry) : 0;
     }
 
-    /** Returns the weight of the entry that it replaces. */
-    private long set(long id, int entry) {
+    /** Returns the entry that it replaces. */
+    private int set(long id, int entry) {
         int old = entry == 0 ? entries.remove(id) : entries.put(id, entry);
         if (old != entry) {
             changed = true;
@@ -166,7 +221,7 @@ public final class SizeSample {
             large += largeWeight(entry) - largeWeight(old);
             pieceBytes[pieceOf(id)] += weight(entry) - weight(old);
         }
-        return weight(old);
+        return old;
     }
 
     private void thin() {

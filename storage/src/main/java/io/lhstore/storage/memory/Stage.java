@@ -1,6 +1,7 @@
 package io.lhstore.storage.memory;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Range;
 import io.lhstore.storage.record.FlatKey;
 import io.lhstore.storage.record.Stored;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -13,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -155,6 +157,19 @@ public final class Stage {
             }
         }
         return record == 0;
+    }
+
+    /** Gives the keys of the versions in the range, and perhaps of a few beside it. Not during a drain. */
+    public void forEachKeyIn(Range range, Consumer<FlatKey> action) {
+        Range wider = new Range(range.first() & HIGH_HALF, range.last() | ~HIGH_HALF);
+        for (int i = 0; i < count; i++) {
+            int record = (int) order[i];
+            if (wider.contains(order[i]) && records.get(record + IS_NOTE) == 0) {
+                byte[] key = new byte[records.getShort(record + KEY_LENGTH)];
+                records.get(record + KEY, key);
+                action.accept(new FlatKey(key, false));
+            }
+        }
     }
 
     /** Gives all records by key, and a key's oldest first. Nothing may be added any more. */

@@ -173,6 +173,10 @@ public class Disk {
         }
     }
 
+    public static long bytesIn(Path folder) throws IOException {
+        return list(folder).stream().mapToLong(file -> file.toFile().length()).sum();
+    }
+
     public static void deleteTree(Path path) throws IOException {
         if (Files.exists(path)) {
             try (Stream<Path> tree = Files.walk(path)) {

@@ -23,7 +23,7 @@ public final class FlatKey {
         this(note.encode(), true);
     }
 
-    private FlatKey(byte[] bytes, boolean isNote) {
+    public FlatKey(byte[] bytes, boolean isNote) {
         this.bytes = bytes;
         this.isNote = isNote;
         this.hash = XXH3.hashBytesToLong(bytes);

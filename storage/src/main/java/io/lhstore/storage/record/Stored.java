@@ -57,6 +57,10 @@ public final class Stored {
         return bytes.get(KIND_AT) == LARGE;
     }
 
+    public boolean pointsTo(long address) {
+        return isLarge() && address() == address;
+    }
+
     /** Of a large value. */
     public long address() {
         return bytes.getLong(HEADER_BYTES);

@@ -13,7 +13,7 @@ import org.rocksdb.RocksDBException;
  * top level stays in memory. With keys as long as a block, that would be all of them.
  */
 final class BlockSizes {
-    private static final long LEAST_BYTES = 4 << 10;
+    static final long LEAST_BYTES = 16 << 10;
     private static final int KEYS_PER_BLOCK = 32;
 
     private final RocksDB rocks;
@@ -24,7 +24,12 @@ final class BlockSizes {
         families.forEach(family -> current.put(family, LEAST_BYTES));
     }
 
-    /** Goes by the keys in the indexes, where the long ones count for as much as they cost. */
+    /** Whether keys of this length may call for larger blocks. */
+    static boolean isLong(int keyBytes) {
+        return (long) keyBytes * KEYS_PER_BLOCK >= 2 * LEAST_BYTES;
+    }
+
+    /** Goes by the keys in the indexes, where the long ones count for as much as they cost. It visits every table. */
     void review() throws RocksDBException {
         for (Map.Entry<ColumnFamilyHandle, Long> family : current.entrySet()) {
             Map<String, String> tables = rocks.getMapProperty(family.getKey(), "rocksdb.aggregated-table-properties");

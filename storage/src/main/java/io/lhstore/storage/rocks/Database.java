@@ -21,6 +21,8 @@ import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -62,7 +64,7 @@ public final class Database {
             throw new DamagedException(folder.resolve("CURRENT") + " is missing", null);
         }
         try {
-            tuning = new Tuning(memoryBytes);
+            tuning = new Tuning(memoryBytes, create ? 0 : Disk.bytesIn(folder));
         } catch (RocksDBException e) {
             throw new IOException(explain(e), e);
         }
@@ -132,17 +134,40 @@ public final class Database {
         }
     }
 
-    public void write(WriteBatch batch) throws RocksDBException {
-        tuning.compactionRate.tookIn(batch.getDataSize(), sortedRuns());
-        whenThereIsRoom(blockSizes::review);
+    public void write(WriteBatch batch, int longestKey) throws RocksDBException {
+        tuning.compactionRate.tookIn(batch.getDataSize());
+        adjustRate();
+        if (BlockSizes.isLong(longestKey)) {
+            whenThereIsRoom(blockSizes::review);
+        }
         whenThereIsRoom(() -> rocks.write(unlogged, batch));
     }
 
-    /** Each file of level 0 is one, and so is each other level that has files. */
-    private long sortedRuns() {
-        return rocks.getColumnFamilyMetaData(versions).levels().stream()
-                .mapToLong(level -> Math.min(level.files().size(), level.level() == 0 ? Integer.MAX_VALUE : 1))
-                .sum();
+    /** To be called often, with whether a range is being compacted to give its space back. */
+    public void pace(boolean reclaiming) throws RocksDBException {
+        tuning.compactionRate.setReclaiming(reclaiming);
+        adjustRate();
+    }
+
+    private void adjustRate() throws RocksDBException {
+        tuning.compactionRate.adjust(pendingBytes(), level0Tables());
+    }
+
+    private long pendingBytes() throws RocksDBException {
+        return rocks.getLongProperty("rocksdb.estimate-pending-compaction-bytes");
+    }
+
+    private long level0Tables() throws RocksDBException {
+        return Long.parseLong(rocks.getProperty("rocksdb.num-files-at-level0"));
+    }
+
+    /** About how much of the versions' tables the range takes. */
+    public long tableBytesIn(Range range) {
+        try (Slice start = new Slice(startOf(range));
+                Slice end = new Slice(after(range.last()))) {
+            return rocks.getApproximateSizes(
+                            List.of(new org.rocksdb.Range(start, end)), SizeApproximationFlag.INCLUDE_FILES)[0];
+        }
     }
 
     public void flush() throws RocksDBException {
@@ -187,8 +212,8 @@ public final class Database {
         Map<String, Long> metrics = new TreeMap<>();
         metrics.put("rows_flush_written_bytes_total", flushed);
         metrics.put("rows_compaction_written_bytes_total", writtenBytes(levels, "Sum") - flushed);
-        metrics.put(
-                "rows_compaction_pending_bytes", rocks.getLongProperty("rocksdb.estimate-pending-compaction-bytes"));
+        metrics.put("rows_compaction_pending_bytes", pendingBytes());
+        metrics.put("rows_level0_tables", level0Tables());
         metrics.put("rows_table_file_bytes", rocks.getAggregatedLongProperty("rocksdb.total-sst-files-size"));
         metrics.put("rows_memtable_bytes", rocks.getAggregatedLongProperty("rocksdb.size-all-mem-tables"));
         metrics.put("rows_cache_bytes", tuning.cache.getUsage());

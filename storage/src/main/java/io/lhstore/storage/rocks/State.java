@@ -16,7 +16,9 @@ public enum State {
     /** See {@code Clears}. */
     CLEARS,
     /** See {@code ValueLog}. */
-    VALUES;
+    VALUES,
+    /** The range of each of those files. */
+    VALUE_RANGES;
 
     /** Empty if it was never written. */
     public ByteBuffer read(Database database) throws RocksDBException {

@@ -15,20 +15,25 @@ import org.rocksdb.ChecksumType;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
-import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
+import org.rocksdb.LRUCache;
 import org.rocksdb.Priority;
-import org.rocksdb.RateLimiterMode;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksObject;
 import org.rocksdb.SstFileManager;
 
-/** RocksDB's options for a memory budget. The measurements behind them are in journal/storage-layout.md. */
+/** RocksDB's options for a memory budget. The measurements behind them are in journal/storage-at-size.md. */
 public final class Tuning implements AutoCloseable {
     private static final long SMALL_CACHES_BYTES = 256 << 20;
     private static final long MAX_NEWEST_CACHE_BYTES = 4L << 30;
     private static final long SMALL_KEY_FILTER_BYTES = 16 << 20;
-    private static final long MAX_KEY_FILTER_BYTES = 1L << 30;
+    private static final long MAX_KEY_FILTER_BYTES = 32 << 20;
+
+    /** A filter over all keys takes about a byte for this many of the tables, if keys are small. */
+    private static final int STORED_PER_FILTER_BYTE = 40;
+
+    /** Of the block cache. The kernel caches data blocks too, and they must not push indexes and filters out. */
+    private static final double INDEX_SHARE = 0.85;
 
     /** A node with little memory gives its stages a larger share of it, up to this size. */
     private static final int SMALL_STAGE_BYTES = 48 << 20;
@@ -47,6 +52,15 @@ public final class Tuning implements AutoCloseable {
     /** Part of the disk format: a newer RocksDB must not write tables that the last release cannot read. */
     static final int TABLE_FORMAT = 7;
 
+    /** RocksDB merges once there are this many. More cost less to write, and more to look a key up in. */
+    private static final int LEVEL0_TABLES = 8;
+
+    private static final int MIN_TABLE_BYTES = 8 << 20;
+    private static final int MAX_TABLE_BYTES = 64 << 20;
+
+    /** Bounds a compaction below level 0, and so its temporary space. */
+    private static final int TABLES_PER_COMPACTION = 16;
+
     private static final int FLUSHES = 1;
     private static final int COMPACTIONS = 3;
 
@@ -56,6 +70,7 @@ public final class Tuning implements AutoCloseable {
     final Cache cache;
     final CompactionRate compactionRate;
     public final int stageBytes;
+    public final long tableBytes;
 
     public final long newestCacheBytes;
     public final long keyFilterBytes;
@@ -63,22 +78,21 @@ public final class Tuning implements AutoCloseable {
 
     private final SstFileManager files;
 
-    Tuning(long memoryBytes) throws RocksDBException {
+    /** @param storedBytes the size of the tables so far, which decides whether filters over all keys can fit */
+    Tuning(long memoryBytes, long storedBytes) throws RocksDBException {
         stageBytes = Math.clamp(memoryBytes / 18, (int) Math.min(memoryBytes / 12, SMALL_STAGE_BYTES), MAX_STAGE_BYTES);
-        // RocksDB merges once there are this many. More cost less to write, and more to look a key up in.
-        int sortedRuns = stageBytes > SMALL_STAGE_BYTES ? 12 : 8;
-        // The upper pace takes a whole core, and churns the page cache. A small node can spare neither.
-        long pace = Math.clamp(memoryBytes / 4, 10 << 20, 32 << 20);
-        // A large node can afford more runs, so a merge may take until the next is due. A flush has no reads to count.
-        compactionRate = stageBytes > SMALL_STAGE_BYTES
-                ? new CompactionRate(pace, RateLimiterMode.ALL_IO, 2 * sortedRuns - 4)
-                : new CompactionRate(pace, RateLimiterMode.WRITES_ONLY, sortedRuns);
+        tableBytes = Math.clamp(stageBytes, MIN_TABLE_BYTES, MAX_TABLE_BYTES);
+        compactionRate = new CompactionRate(LEVEL0_TABLES + 4);
         long rest = memoryBytes - (long) STAGES_OF_MEMORY * stageBytes;
-        // With little memory, RocksDB's indexes and filters need it most, and the key filter is no use if it is tiny.
-        newestCacheBytes = Math.min(rest / (rest < SMALL_CACHES_BYTES ? 4 : 2), MAX_NEWEST_CACHE_BYTES);
-        keyFilterBytes = Math.clamp(rest / 32, Math.min(rest / 6, SMALL_KEY_FILTER_BYTES), MAX_KEY_FILTER_BYTES);
+        long filter = Math.clamp(rest / 32, Math.min(rest / 6, SMALL_KEY_FILTER_BYTES), MAX_KEY_FILTER_BYTES);
+        keyFilterBytes = storedBytes < STORED_PER_FILTER_BYTE * filter ? filter : 0;
+        // With little memory or much data, RocksDB's indexes and filters need it most.
+        boolean isTight = rest < SMALL_CACHES_BYTES || storedBytes > STORED_PER_FILTER_BYTE * rest / 4;
+        newestCacheBytes = Math.min(rest / (isTight ? 4 : 2), MAX_NEWEST_CACHE_BYTES);
         long cacheBytes = rest - newestCacheBytes - keyFilterBytes;
-        cache = new HyperClockCache(cacheBytes, 0, -1, false);
+        cache = new LRUCache(cacheBytes, -1, false, INDEX_SHARE, 0);
+        // A filter that has to be read from the disk costs as much as the block that it might spare.
+        boolean skipsLastFilters = storedBytes > STORED_PER_FILTER_BYTE * cacheBytes * 2 / 3;
         database = accepted(DBOptions.getDBOptionsFromProps(parse("""
                 atomic_flush=true
                 avoid_flush_during_shutdown=true
@@ -87,7 +101,8 @@ public final class Tuning implements AutoCloseable {
                 bytes_per_sync=1048576
                 max_background_flushes=%d
                 max_background_compactions=%d
-                max_file_opening_threads=2
+                max_file_opening_threads=8
+                skip_stats_update_on_db_open=true
                 info_log_level=WARN_LEVEL
                 keep_log_file_num=2
                 max_log_file_size=1048576
@@ -97,16 +112,17 @@ public final class Tuning implements AutoCloseable {
         startThreads();
         files = new SstFileManager(Env.getDefault(), null, DELETED_BYTES_PER_SECOND, 2, DELETED_BYTES_PER_STEP);
         database.setRateLimiter(compactionRate.limiter).setSstFileManager(files);
-        versions = family(stageBytes / 2, """
+        // Format 1 has tables in all of 16 levels. RocksDB merges them down, a few tables at a time.
+        versions =
+                family(stageBytes / 2, """
                 comparator=leveldb.BytewiseComparator.u64ts
-                compaction_style=kCompactionStyleUniversal
                 level0_file_num_compaction_trigger=%d
-                compaction_options_universal.size_ratio=30
-                compaction_options_universal.min_merge_width=%d
-                compaction_options_universal.max_size_amplification_percent=150
+                max_bytes_for_level_base=%d
+                max_bytes_for_level_multiplier=8
                 num_levels=16
-                """.formatted(sortedRuns, sortedRuns - 4));
-        small = family(stageBytes / 4, "");
+                optimize_filters_for_hits=%b
+                """.formatted(LEVEL0_TABLES, 2L * LEVEL0_TABLES * stageBytes, skipsLastFilters));
+        small = family(stageBytes / 4, "max_bytes_for_level_base=" + 2L * stageBytes);
     }
 
     /** RocksDB can lower its threads' priority only all the way, but they inherit that of the one that starts them. */
@@ -121,24 +137,34 @@ public final class Tuning implements AutoCloseable {
 
     /** Compactions begin once {@link BlockSizes} has looked at the tables. */
     private ColumnFamilyOptions family(long memtable, String own) throws RocksDBException {
-        return accepted(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(
-                        parse("""
+        return accepted(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(parse("""
                         write_buffer_size=%d
                         disable_auto_compactions=true
                         max_write_buffer_number=2
-                        max_bytes_for_level_base=%d
+                        target_file_size_base=%d
+                        max_compaction_bytes=%d
+                        ttl=0
+                        periodic_compaction_seconds=0
                         compression=kLZ4Compression
                         memtable_whole_key_filtering=true
                         memtable_prefix_bloom_size_ratio=0.02
                         memtable_max_range_deletions=200
                         level0_slowdown_writes_trigger=%d
                         level0_stop_writes_trigger=60
-                        """.formatted(memtable, 8 * memtable, CompactionRate.TOO_MANY_RUNS) + own)))
+                        """.formatted(
+                                        memtable,
+                                        tableBytes,
+                                        TABLES_PER_COMPACTION * tableBytes,
+                                        CompactionRate.TOO_MANY_TABLES)
+                        + own)))
                 .setTableFormatConfig(new BlockBasedTableConfig()
                         .setFormatVersion(TABLE_FORMAT)
                         .setChecksumType(ChecksumType.kXXH3)
+                        .setBlockSize(BlockSizes.LEAST_BYTES)
                         .setBlockCache(cache)
                         .setCacheIndexAndFilterBlocks(true)
+                        .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                        .setPinL0FilterAndIndexBlocksInCache(true)
                         // Whole filters and indexes that outgrow the cache are read again, a megabyte at a time, for
                         // each key.
                         .setIndexType(IndexType.kTwoLevelIndexSearch)

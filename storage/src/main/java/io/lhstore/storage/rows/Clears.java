@@ -30,6 +30,10 @@ public final class Clears {
         recent = recent.stream().filter(clear -> clear.stamp >= stamp).toList();
     }
 
+    Stream<Range> since(long stamp) {
+        return recent.stream().filter(clear -> clear.stamp > stamp).map(Clear::range);
+    }
+
     /** The stamp of the position's last clear, or 0. */
     long stampAt(long position) {
         return stampAt(recent, position);

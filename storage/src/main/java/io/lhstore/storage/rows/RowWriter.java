@@ -22,8 +22,10 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
 
@@ -41,6 +43,7 @@ public final class RowWriter {
     private final VersionReader reader;
     private final Clears clears;
     private final SizeSample sample;
+    private final DeadRanges dead;
 
     private final ByteBuffer value = ByteBuffer.allocate(Stored.MAX_BYTES);
 
@@ -53,6 +56,8 @@ public final class RowWriter {
     private long sequence;
     private long stamp;
 
+    private @Nullable Rewrites watched;
+
     // What belongs to the active stage.
     private final List<Clears.Clear> stagedClears = new ArrayList<>();
     private final Map<State, Encoding> stagedState = new EnumMap<>(State.class);
@@ -64,8 +69,15 @@ public final class RowWriter {
     private long oldestDraining = Long.MAX_VALUE;
 
     public RowWriter(
-            Database database, Staging staging, ValueLog values, VersionReader reader, Clears clears, SizeSample sample)
+            Database database,
+            Staging staging,
+            ValueLog values,
+            VersionReader reader,
+            Clears clears,
+            SizeSample sample,
+            DeadRanges dead)
             throws RocksDBException {
+        this.dead = dead;
 
         this.database = database;
         this.staging = staging;
@@ -86,6 +98,7 @@ public final class RowWriter {
         Arrays.fill(commitBounds, stamp);
         drainedStamp.set(stamp);
         flushedStamp.set(stamp);
+        clears.since(0).forEach(range -> dead.add(range, stamp));
     }
 
     public synchronized long sequence() {
@@ -138,6 +151,9 @@ public final class RowWriter {
                 return;
             }
         }
+        if (watched != null) {
+            watched.add(key);
+        }
         stage(key, version);
         oldestStaged = Math.min(oldestStaged, version.commit());
         if (version.value() == null) {
@@ -150,7 +166,12 @@ public final class RowWriter {
         clears.add(clear);
         reader.cleared(range);
         stagedClears.add(clear);
-        sample.clear(range);
+        if (sample.clear(range)) {
+            dead.add(range, clear.stamp());
+        }
+        if (watched != null) {
+            watched.add(range);
+        }
         oldestStaged = Long.MIN_VALUE;
     }
 
@@ -164,34 +185,62 @@ public final class RowWriter {
         }
     }
 
-    /** Removes a note whose time is below the safe point, and the deletion that it stands for. */
-    public synchronized void expire(Note note) throws RocksDBException {
+    /**
+     * Removes a note whose time is below the safe point, and the deletion that it stands for. Returns that deletion's
+     * stamp, or 0 if there is none.
+     */
+    public synchronized long expire(Note note) throws RocksDBException {
         Stored newest = note.isMarker() ? null : reader.peek(note.key());
         makeRoom();
-        if (newest != null && newest.isDeletion() && newest.commit() == note.time()) {
-            // RocksDB keeps its own tombstone for as long as any version lies under it.
+        long expired = newest != null && newest.isDeletion() && newest.commit() == note.time() ? newest.stamp() : 0;
+        if (expired != 0) {
+            // The tombstone takes the deletion's own stamp. With a new one it would stay for another retention time.
             FlatKey key = new FlatKey(note.key());
-            staging.active().add(key, nextStamp(0), value.clear().flip());
-            reader.written(key, value, false);
+            staging.active().add(key, expired, value.clear().flip());
+            reader.written(key, value);
         }
         staging.active().add(new FlatKey(note), nextStamp(0), value.clear().flip());
+        return expired;
     }
 
     /**
-     * Writes a large version again under a new stamp, which moves its value, if it {@link VersionReader#isStillNewest}.
-     * Returns the bytes that this adds to the value log.
+     * On return the files take no more values. The result has each key of the range whose newest version RocksDB may
+     * not show from now on, moves apart, until {@link #stopWatching}.
      */
-    public synchronized int move(Version version, long itsStamp, long drains) throws RocksDBException {
-        if (!reader.isStillNewest(version.key(), itsStamp, drains)) {
-            return 0;
+    public Rewrites sealAndWatch(Range range, List<ValueFile> files) {
+        // Waiting here first spares the node's writes that wait.
+        if (clears.since(drainedStamp()).anyMatch(range::overlaps)) {
+            drain();
         }
-        stage(new FlatKey(version.key()), version);
-        return ValueFile.HEADER_BYTES + Stored.bytesOf(version);
+        staging.awaitDrain();
+        synchronized (this) {
+            staging.awaitDrain();
+            files.forEach(values::seal);
+            Rewrites rewrites = new Rewrites(range);
+            staging.active().forEachKeyIn(range, rewrites::add);
+            stagedClears.forEach(clear -> rewrites.add(clear.range()));
+            watched = rewrites;
+            return rewrites;
+        }
     }
 
-    /** On return the file takes no more values, and a lookup finds the version of each one that it holds. */
-    public synchronized void seal(ValueFile file) {
-        values.seal(file);
+    public synchronized void stopWatching() {
+        watched = null;
+    }
+
+    /**
+     * Writes a large version again under a new stamp, which moves its value from the address. It must have been found
+     * to be the newest during the present watch. Returns the bytes that this adds to the value log.
+     */
+    public synchronized int move(FlatKey key, Version version, long address) throws RocksDBException {
+        if (Objects.requireNonNull(watched).mayHave(key)) {
+            Stored newest = reader.peek(version.key());
+            if (newest == null || !newest.pointsTo(address)) {
+                return 0;
+            }
+        }
+        stage(key, version);
+        return ValueFile.HEADER_BYTES + Stored.bytesOf(version);
     }
 
     /** Every value in the file has been moved or written over by now. */
@@ -204,7 +253,7 @@ public final class RowWriter {
         long next = nextStamp(version.commit());
         Stored.encode(version, next, values, value.clear());
         staging.active().add(key, next, value.flip());
-        reader.written(key, value, Stored.bytesOf(version) >= Stored.LARGE_BYTES);
+        reader.written(key, value);
     }
 
     private void stage(State state, byte[] bytes) {
@@ -246,7 +295,9 @@ public final class RowWriter {
                         .putLong(through)
                         .array());
         stage(State.CLEARS, clears.save());
-        stage(State.VALUES, values.save());
+        ValueLog.Saved saved = values.save();
+        stage(State.VALUES, saved.files());
+        stage(State.VALUE_RANGES, saved.ranges());
         staging.rotate(List.copyOf(stagedClears), new EnumMap<>(stagedState), () -> drainedStamp.set(through));
 
         stagedClears.clear();

@@ -22,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Supplier;
@@ -52,9 +51,9 @@ public final class Staging implements AutoCloseable {
     private Stage active;
     private Stage other;
     private boolean otherIsDraining;
-    private final AtomicLong drains = new AtomicLong();
 
     private volatile long drainBeganNanos;
+    private int longestKey;
 
     /** Once a drain has failed, this stays failed. */
     private volatile CompletableFuture<?> lastDrain = CompletableFuture.completedFuture(true);
@@ -134,11 +133,6 @@ public final class Staging implements AutoCloseable {
         }
     }
 
-    /** Rises once RocksDB shows a stage's records, and before {@link #find} stops doing so. */
-    long drains() {
-        return drains.get();
-    }
-
     /** For how long the drain in progress has run, or zero. */
     public Duration drainAge() {
         return lastDrain.isDone() ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - drainBeganNanos);
@@ -151,6 +145,7 @@ public final class Staging implements AutoCloseable {
     private void drain(Stage stage, List<Clears.Clear> clears, Map<State, Encoding> state) {
         try {
             batch.clear();
+            longestKey = 0;
             for (Clears.Clear clear : clears) {
                 byte[] start = Database.startOf(clear.range());
                 byte[] end = Database.after(clear.range().last());
@@ -159,6 +154,7 @@ public final class Staging implements AutoCloseable {
             }
             stage.drainTo((isNote, stamp, key, value) -> {
                 if (clears.isEmpty() || stamp > Clears.stampAt(clears, key.getLong(key.position()))) {
+                    longestKey = Math.max(longestKey, key.remaining());
                     add(isNote, key, value);
                 }
             });
@@ -166,11 +162,11 @@ public final class Staging implements AutoCloseable {
                 put(entry.getKey(), entry.getValue());
             }
             values.sync();
-            database.write(batch);
+            database.write(batch, longestKey);
         } catch (RocksDBException e) {
             throw database.failure(e);
         }
-        drains.incrementAndGet();
+
         changeRoles(() -> otherIsDraining = false);
         stage.reset();
     }

@@ -6,7 +6,6 @@ import io.lhstore.core.io.Rows.Answer;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.memory.KeyFilter;
 import io.lhstore.storage.memory.NewestCache;
-import io.lhstore.storage.memory.NewestCache.Demand;
 import io.lhstore.storage.record.FlatKey;
 import io.lhstore.storage.record.Note;
 import io.lhstore.storage.record.Stored;
@@ -26,7 +25,6 @@ public final class VersionReader implements AutoCloseable {
     public record Around(@Nullable Stored before, @Nullable Stored after) {}
 
     private static final byte[] NO_VERSION = {};
-    private static final int LARGE_BYTES_PER_CACHE_BYTE = 16;
 
     private final Database database;
     private final Staging staging;
@@ -38,8 +36,6 @@ public final class VersionReader implements AutoCloseable {
 
     /** RocksDB refuses reads below its floor after a start, but below a raised one only from its next flush on. */
     private volatile long floor;
-
-    private volatile boolean cachesLarge = true;
 
     public VersionReader(
             Database database, Staging staging, Clears clears, ValueLog values, NewestCache cache, KeyFilter filter) {
@@ -60,30 +56,6 @@ public final class VersionReader implements AutoCloseable {
         return newest(key, false);
     }
 
-    public boolean isCached(ByteString key) {
-        return cache.get(new FlatKey(key), false) != null;
-    }
-
-    /** See {@link #isStillNewest}. */
-    public long drains() {
-        return staging.drains();
-    }
-
-    /**
-     * For the writer, about a version that a lookup found to be the newest, in RocksDB at least. Unless a stage has been
-     * drained since the count was taken, before that lookup, any later version is still in a stage.
-     */
-    boolean isStillNewest(ByteString key, long stamp, long drains) throws RocksDBException {
-        FlatKey flat = new FlatKey(key);
-        byte[] staged = staging.find(flat, View.NEWEST);
-        if (staging.drains() != drains) {
-            Stored newest = peek(key);
-            return newest != null && newest.stamp() == stamp;
-        }
-        return stamp > clears.stampAt(flat.position)
-                && (staged == null || (staged.length > 0 && new Stored(key, staged).stamp() == stamp));
-    }
-
     /** Brings what {@link #written} will need into the processor's cache. The result means nothing. */
     public long touch(FlatKey key) {
         return filter.touch(key) + cache.touch(key);
@@ -94,16 +66,11 @@ public final class VersionReader implements AutoCloseable {
         return cache.touchEntry(key);
     }
 
-    /** To be called for each version that is staged. The cleaner will ask for every key that had a large value. */
-    void written(FlatKey key, ByteBuffer value, boolean isLarge) {
+    /** To be called for each version that is staged. */
+    void written(FlatKey key, ByteBuffer value) {
         // In this order, a reader that the filter misled holds a ticket that the cache refuses.
-        Demand ifSmall = filter.add(key) ? Demand.POSSIBLE : Demand.UNKNOWN;
-        cache.written(key, value, isLarge && cachesLarge ? Demand.CERTAIN : ifSmall);
-    }
-
-    /** Where the cache cannot hold the keys of all large values, they would only push out those that are read. */
-    public void observeLargeBytes(long bytes) {
-        cachesLarge = bytes / LARGE_BYTES_PER_CACHE_BYTE < database.tuning.newestCacheBytes;
+        boolean isNew = filter.add(key);
+        cache.written(key, value, isNew);
     }
 
     /** To be called before anything below the stamp is freed or forgotten. */

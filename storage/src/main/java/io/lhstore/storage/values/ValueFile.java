@@ -2,6 +2,7 @@ package io.lhstore.storage.values;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.lhstore.protocol.Range;
 import io.lhstore.storage.os.CachedPages;
 import io.lhstore.storage.os.Disk;
 import java.io.IOException;
@@ -18,18 +19,26 @@ public final class ValueFile {
     public record Entry(ByteString key, ByteString value) {}
 
     public final int id;
+
+    /** All its keys are in this range, which was a shard when the file was begun. */
+    public final Range range;
+
     final FileChannel channel;
 
     /** For {@link CachedPages}. */
     final int descriptor;
 
-    /** The bytes of records that have been written to the file. A recycled file has stale ones after them. */
+    /** The bytes of records that have been written to the file. Stale ones may follow them. */
     public volatile int length;
 
     /** 0, or a stamp from which on no read leads here. */
     public volatile long retiredAt;
 
-    ValueFile(int id, Path path, FileChannel channel) {
+    /** Whether it takes no more values. Guarded by the value log. */
+    boolean sealed;
+
+    ValueFile(int id, Range range, Path path, FileChannel channel) {
+        this.range = range;
         this.id = id;
         this.channel = channel;
         descriptor = CachedPages.open(path);
@@ -77,7 +86,7 @@ public final class ValueFile {
                 UnsafeByteOperations.unsafeWrap(record.array(), keyAt + record.getInt(4), record.getInt(8)));
     }
 
-    /** The address is mixed in, so that a record from the file's earlier life does not pass. */
+    /** The address is mixed in, so that a record in the wrong place does not pass. */
     private static int checksum(long address, ByteBuffer record) {
         CRC32C crc = new CRC32C();
         crc.update(record.slice(Integer.BYTES, record.limit() - Integer.BYTES));

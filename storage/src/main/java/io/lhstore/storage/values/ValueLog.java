@@ -6,9 +6,10 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.DamagedException;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Range;
 import io.lhstore.storage.os.CachedPages;
 import io.lhstore.storage.os.Disk;
-import io.lhstore.storage.os.ThreadPriority;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -20,56 +21,56 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Large values, in the order of their writing, so that no compaction copies them. The list of files and their lengths
- * is saved with the rows, and anything beyond it is ignored after a crash.
+ * Large values, in files that no compaction copies. Each of the {@link Shards} appends to a file of its own. The list of
+ * files and their lengths is saved with the rows, and anything beyond it is ignored after a crash.
  */
 public final class ValueLog implements AutoCloseable {
-    private static final long MIN_FILE_BYTES = 1 << 20;
-    private static final long MAX_FILE_BYTES = 256 << 20;
-    private static final int BUFFER_BYTES = 256 << 10;
+    private static final int BUFFER_BYTES = 32 << 10;
+    private static final long DELETED_BYTES_PER_CALL = 16 << 20;
 
-    /** Syncing in steps keeps the disk's queue short for the shared log, whose syncs the commits wait for. */
-    private static final int SYNC_BYTES = 1 << 20;
+    /** What is saved with the rows. Format 1 has no ranges: each of its files may hold any key. */
+    @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
+    public record Saved(byte[] files, byte[] ranges) {}
 
-    /** At a time. A file system that discards what it frees holds up the log's syncs for as long as that takes. */
-    private static final int DELETED_BYTES = 8 << 20;
+    /** A file that is being appended to, and the records that follow its length. */
+    private record Head(ValueFile file, ByteBuffer buffer) {
+        int end() {
+            return file.length + buffer.position();
+        }
+    }
 
     private final Path folder;
     private final Disk disk;
     private final Map<Integer, ValueFile> files = new ConcurrentHashMap<>();
     private final CachedPages cachedPages = new CachedPages();
-    private final SpareFiles spares = new SpareFiles();
-    private final Set<ValueFile> unsynced = ConcurrentHashMap.newKeySet();
-    private final ExecutorService syncer =
-            Executors.newSingleThreadExecutor(ThreadPriority.ORDINARY.threads("rows-sync"));
+    private final FreedFiles freed = new FreedFiles();
+    private final ValueSyncs syncs;
 
-    /** The records that follow the head's length. */
-    private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
+    private volatile Shards shards = Shards.of(_ -> 0);
 
-    private @Nullable ValueFile head;
-    private long headLimit;
+    /** By the index of their shard. */
+    private @Nullable Head[] heads = new Head[1];
+
     private int lastId;
     private volatile long bytesWritten;
 
-    private final Object syncing = new Object();
-    private int lastNamedId;
-    private @Nullable IOException syncFailure;
-
     /** Only a file that was retired below the floor may have been freed since the list was saved. */
-    public ValueLog(Path folder, ByteBuffer saved, long floor, Disk disk) throws IOException {
+    public ValueLog(Path folder, ByteBuffer savedFiles, ByteBuffer savedRanges, long floor, Disk disk)
+            throws IOException {
         this.folder = folder;
         this.disk = disk;
-
+        syncs = new ValueSyncs(folder, disk);
         try {
-            lastId = saved.hasRemaining() ? saved.getInt() : 0;
-            while (saved.hasRemaining()) {
-                open(saved.getInt(), saved.getInt(), saved.getLong(), floor);
+            lastId = savedFiles.hasRemaining() ? savedFiles.getInt() : 0;
+            while (savedFiles.hasRemaining()) {
+                Range range = savedRanges.hasRemaining()
+                        ? new Range(savedRanges.getLong(), savedRanges.getLong())
+                        : Range.ALL;
+                open(savedFiles.getInt(), range, savedFiles.getInt(), savedFiles.getLong(), floor);
             }
             Set<Path> listed = files.keySet().stream().map(this::path).collect(Collectors.toSet());
             for (Path file : Disk.list(folder)) {
@@ -84,37 +85,73 @@ public final class ValueLog implements AutoCloseable {
         }
     }
 
-    private void open(int id, int length, long retiredAt, long floor) throws IOException {
+    private void open(int id, Range range, int length, long retiredAt, long floor) throws IOException {
         if (Disk.exists(path(id)) && Files.size(path(id)) >= length) {
-            ValueFile file = new ValueFile(id, path(id), FileChannel.open(path(id), READ));
+            ValueFile file = new ValueFile(id, range, path(id), FileChannel.open(path(id), READ, WRITE));
             file.length = length;
             file.retiredAt = retiredAt;
+            file.sealed = retiredAt != 0;
             files.put(id, file);
         } else if (retiredAt == 0 || retiredAt >= floor) {
             throw new DamagedException(path(id) + " is missing or cut short", null);
         }
     }
 
+    /** From now on, values go to the files of these shards. */
+    public synchronized void divide(Shards next) {
+        if (!next.equals(shards)) {
+            writeBuffers();
+            heads = new Head[next.ranges().size()];
+            shards = next;
+        }
+    }
+
+    /** The size at which a shard begins another file. */
+    public long fileBytes() {
+        return shards.bytes();
+    }
+
     /** Returns the value's address. */
     public synchronized long append(ByteString key, ByteString value) {
         int bytes = ValueFile.HEADER_BYTES + key.size() + value.size();
-        ValueFile file = head;
-        if (file == null || file.length + buffer.position() >= headLimit) {
-            writeBuffer();
-            file = startFile();
-        } else if (bytes > buffer.remaining()) {
-            writeBuffer();
+        Head head = headOf(shards.indexOf(Keys.position(key)));
+        if (bytes > head.buffer.remaining()) {
+            writeBuffer(head);
         }
-        long address = file.address(file.length + buffer.position());
-        if (bytes <= buffer.remaining()) {
-            ValueFile.encode(address, key, value, buffer);
+        long address = head.file.address(head.end());
+        if (bytes <= head.buffer.remaining()) {
+            ValueFile.encode(address, key, value, head.buffer);
         } else {
             ByteBuffer own = ByteBuffer.allocate(bytes);
             ValueFile.encode(address, key, value, own);
-            write(file, own.flip());
+            write(head.file, own.flip());
         }
-
         return address;
+    }
+
+    private Head headOf(int shard) {
+        Head head = heads[shard];
+        if (head == null || head.file.sealed || head.end() >= shards.bytes()) {
+            writeBuffer(head);
+            head = new Head(fileWithRoom(shards.ranges().get(shard)), ByteBuffer.allocate(BUFFER_BYTES));
+            heads[shard] = head;
+        }
+        return head;
+    }
+
+    /** A shard goes on with its file after a restart, or each one would add a small file to every shard. */
+    private ValueFile fileWithRoom(Range range) {
+        for (ValueFile file : files.values()) {
+            if (file.range.equals(range) && !file.sealed && file.length < shards.bytes()) {
+                return file;
+            }
+        }
+        int id = ++lastId;
+        ValueFile file = new ValueFile(
+                id, range, path(id), whenThereIsRoom(0, () -> FileChannel.open(path(id), CREATE, READ, WRITE)));
+        syncs.created();
+        files.put(id, file);
+        return file;
     }
 
     /** Null if the file has been freed. */
@@ -155,9 +192,10 @@ public final class ValueLog implements AutoCloseable {
         ByteBuffer bytes = ByteBuffer.allocate(length);
         if (offset >= file.length) {
             synchronized (this) {
-                int at = offset - file.length;
-                if (at >= 0) {
-                    return bytes.put(buffer.slice(at, length)).flip();
+                Head head = heads[shards.indexOf(file.range.first())];
+                if (head != null && head.file.equals(file) && offset >= file.length) {
+                    return bytes.put(head.buffer.slice(offset - file.length, length))
+                            .flip();
                 }
             }
         }
@@ -172,112 +210,81 @@ public final class ValueLog implements AutoCloseable {
     }
 
     /** The list of files. A later {@link #sync} makes all that it names durable. */
-    public synchronized byte[] save() {
-        writeBuffer();
+    public synchronized Saved save() {
+        writeBuffers();
         List<ValueFile> all = files();
-        ByteBuffer out = ByteBuffer.allocate(Integer.BYTES + all.size() * (2 * Integer.BYTES + Long.BYTES));
-        out.putInt(lastId);
-        all.forEach(file -> out.putInt(file.id).putInt(file.length).putLong(file.retiredAt));
-        return out.array();
+        ByteBuffer list = ByteBuffer.allocate(Integer.BYTES + all.size() * (2 * Integer.BYTES + Long.BYTES));
+        ByteBuffer ranges = ByteBuffer.allocate(all.size() * 2 * Long.BYTES);
+        list.putInt(lastId);
+        for (ValueFile file : all) {
+            list.putInt(file.id).putInt(file.length).putLong(file.retiredAt);
+            ranges.putLong(file.range.first()).putLong(file.range.last());
+        }
+        return new Saved(list.array(), ranges.array());
     }
 
-    /** After one failure this never succeeds again: the kernel may have dropped the data. */
     public void sync() {
-        synchronized (syncing) {
-            trySync();
-            if (syncFailure != null) {
-                throw failure(syncFailure);
-            }
+        try {
+            syncs.syncAll();
+        } catch (IOException e) {
+            throw failure(e);
         }
     }
 
-    private void trySync() {
-        synchronized (syncing) {
-            try {
-                for (ValueFile file : List.copyOf(unsynced)) {
-                    unsynced.remove(file);
-                    disk.syncData(file.channel);
-                    if (file.id > lastNamedId) {
-                        disk.syncNames(folder);
-                        lastNamedId = file.id;
-                    }
-                }
-            } catch (IOException e) {
-                syncFailure = e;
-            }
-        }
+    /** Those that are not retired. */
+    public List<ValueFile> filesInUse() {
+        return files.values().stream().filter(file -> file.retiredAt == 0).toList();
     }
 
-    public List<ValueFile> files() {
+    private List<ValueFile> files() {
         return new ArrayList<>(files.values());
     }
 
     /** Makes sure that the file takes no more values. */
     public synchronized void seal(ValueFile file) {
-        if (file == head) {
-            writeBuffer();
-            head = null;
-        }
+        writeBuffer(heads[shards.indexOf(file.range.first())]);
+        file.sealed = true;
     }
 
-    /** Frees the files that were retired below the stamp. Some stay for use again, if the disk has room. */
+    /** Frees the files that were retired below the stamp, and deletes some of what is freed. */
     public void free(long stamp, long diskFreeBytes) throws IOException {
         for (ValueFile file : files()) {
             if (file.retiredAt != 0 && file.retiredAt < stamp) {
                 files.remove(file.id);
                 file.close();
-                spares.add(path(file.id));
+                freed.add(path(file.id));
             }
         }
-        long excess = spares.bytes() - Math.min(bytes(), diskFreeBytes) / 4;
-        spares.trim(diskFreeBytes < excess ? excess : Math.min(excess, DELETED_BYTES + excess / 128));
+        freed.trim(Math.max(freed.bytes() - diskFreeBytes, DELETED_BYTES_PER_CALL + freed.bytes() / 128));
     }
 
+    /** On the disk, with the files that are retired or being deleted. */
     public long bytes() {
-        return files.values().stream().mapToLong(file -> file.length).sum();
+        return files.values().stream().mapToLong(file -> file.length).sum() + freed.bytes();
     }
 
     public long bytesWritten() {
         return bytesWritten;
     }
 
-    /** Files grow with the data, so that a small node frees space in small steps and a large one has few files. */
-    long fileBytes() {
-        return Math.clamp(Long.highestOneBit(bytes() / 32), MIN_FILE_BYTES, MAX_FILE_BYTES);
+    private void writeBuffers() {
+        for (Head head : heads) {
+            writeBuffer(head);
+        }
     }
 
-    private ValueFile startFile() {
-        int id = ++lastId;
-        Path spare = spares.take();
-        ValueFile file = new ValueFile(id, path(id), whenThereIsRoom(0, () -> {
-            if (spare != null && Files.exists(spare)) {
-                Files.move(spare, path(id));
-            }
-            return FileChannel.open(path(id), CREATE, READ, WRITE);
-        }));
-        headLimit = fileBytes();
-        files.put(id, file);
-        head = file;
-        return file;
-    }
-
-    private void writeBuffer() {
-        ValueFile file = head;
-        if (file != null && buffer.position() > 0) {
-            write(file, buffer.slice(0, buffer.position()));
-            buffer.clear();
+    private void writeBuffer(@Nullable Head head) {
+        if (head != null && head.buffer.position() > 0) {
+            write(head.file, head.buffer.slice(0, head.buffer.position()));
+            head.buffer.clear();
         }
     }
 
     private void write(ValueFile file, ByteBuffer bytes) {
         int offset = file.length;
         file.length = offset + whenThereIsRoom(bytes.limit(), () -> Disk.write(file.channel, offset, bytes.rewind()));
-        unsynced.add(file);
-        long before = bytesWritten;
-        bytesWritten = before + bytes.limit();
-        if (before / SYNC_BYTES != bytesWritten / SYNC_BYTES) {
-            syncer.execute(this::trySync);
-        }
+        bytesWritten += bytes.limit();
+        syncs.written(file, offset);
     }
 
     private <T> T whenThereIsRoom(long bytes, Disk.Write<T> write) {
@@ -306,7 +313,7 @@ public final class ValueLog implements AutoCloseable {
 
     @Override
     public void close() {
-        syncer.close();
+        syncs.close();
         try {
             for (ValueFile file : files()) {
                 files.remove(file.id);

@@ -13,6 +13,7 @@ import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rows.Clears;
+import io.lhstore.storage.rows.DeadRanges;
 import io.lhstore.storage.rows.RowWriter;
 import io.lhstore.storage.rows.Staging;
 import io.lhstore.storage.rows.VersionReader;
@@ -38,15 +39,18 @@ class ValueCleanerTest {
         Version version = version(key("row", ""), 10, "v".repeat(4 << 20));
         Disk disk = new Disk(path);
         Database database = new Database(path.resolve("rows"), MEMORY_BYTES, disk, true);
-        try (ValueLog values = new ValueLog(Files.createDirectory(path.resolve("values")), NOTHING_SAVED, 0, disk);
+        try (ValueLog values = new ValueLog(
+                        Files.createDirectory(path.resolve("values")), NOTHING_SAVED, NOTHING_SAVED, 0, disk);
                 Staging staging = new Staging(database, values);
                 NewestCache cache = new NewestCache(0)) {
             Clears clears = new Clears(NOTHING_SAVED);
             VersionReader reader = new VersionReader(database, staging, clears, values, cache, new KeyFilter(database));
-            RowWriter writer = new RowWriter(database, staging, values, reader, clears, new SizeSample(NOTHING_SAVED));
+            RowWriter writer = new RowWriter(
+                    database, staging, values, reader, clears, new SizeSample(NOTHING_SAVED), new DeadRanges());
             // With a sample of its own, the cleaner acts as one that read the live size just before the write.
+            SizeSample stale = new SizeSample(NOTHING_SAVED);
             ValueCleaner cleaner =
-                    new ValueCleaner(database, values, reader, writer, new SizeSample(NOTHING_SAVED), disk);
+                    new ValueCleaner(database, values, reader, writer, stale, new Census(values, stale), disk);
             assertThat(reader.newest(version.key())).isNull();
 
             Thread writing;

@@ -4,7 +4,6 @@ import static io.lhstore.core.io.RowsContract.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.protocol.Range;
-import io.lhstore.storage.memory.NewestCache.Demand;
 import io.lhstore.storage.record.FlatKey;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
@@ -22,28 +21,37 @@ class NewestCacheTest {
         return new FlatKey(key("row" + number, ""));
     }
 
-    private void write(FlatKey key, int value, Demand demand) {
-        cache.written(key, ByteBuffer.wrap(new byte[] {(byte) value}), demand);
+    private void write(FlatKey key, int value, boolean isNew) {
+        cache.written(key, ByteBuffer.wrap(new byte[] {(byte) value}), isNew);
+    }
+
+    private void writeAndRead(FlatKey key, int value) {
+        writeAndRead(key, ByteBuffer.wrap(new byte[] {(byte) value}));
+    }
+
+    private void writeAndRead(FlatKey key, ByteBuffer value) {
+        cache.written(key, value, true);
+        cache.get(key, true);
     }
 
     @Test
     void anEntryOnTrialFollowsWritesOnlyOnceItWasRead() {
-        write(READ, 1, Demand.POSSIBLE);
-        write(UNREAD, 1, Demand.POSSIBLE);
+        write(READ, 1, true);
+        write(UNREAD, 1, true);
         assertThat(cache.get(READ, true)).containsExactly(1);
         assertThat(cache.get(UNREAD, false)).containsExactly(1);
-        write(READ, 2, Demand.UNKNOWN);
-        write(UNREAD, 2, Demand.UNKNOWN);
+        write(READ, 2, false);
+        write(UNREAD, 2, false);
         assertThat(cache.get(READ, true)).containsExactly(2);
         assertThat(cache.get(UNREAD, true)).isNull();
     }
 
     @Test
     void anEntryThatIsReadOutlivesLapsOfTheRing() {
-        write(READ, 1, Demand.CERTAIN);
-        write(UNREAD, 1, Demand.CERTAIN);
+        writeAndRead(READ, 1);
+        writeAndRead(UNREAD, 1);
         for (int i = 0; i < 30_000; i++) {
-            cache.written(row(i), ByteBuffer.allocate(1000), Demand.CERTAIN);
+            writeAndRead(row(i), ByteBuffer.allocate(1000));
             if (i % 500 == 0) {
                 assertThat(cache.get(READ, true)).containsExactly(1);
             }
@@ -53,9 +61,9 @@ class NewestCacheTest {
 
     @Test
     void overwritesDoNotPushOtherEntriesOut() {
-        write(UNREAD, 1, Demand.CERTAIN);
+        writeAndRead(UNREAD, 1);
         for (int i = 0; i < 30_000; i++) {
-            cache.written(READ, ByteBuffer.allocate(1000).putInt(0, i), Demand.CERTAIN);
+            writeAndRead(READ, ByteBuffer.allocate(1000).putInt(0, i));
         }
         assertThat(ByteBuffer.wrap(cache.get(READ, true)).getInt()).isEqualTo(29_999);
         assertThat(cache.get(UNREAD, true)).containsExactly(1);
@@ -67,9 +75,9 @@ class NewestCacheTest {
         CompletableFuture<Void> writing = CompletableFuture.runAsync(() -> {
             ByteBuffer value = ByteBuffer.allocate(1000);
             for (long version = 1; version <= last; version++) {
-                cache.written(READ, value.putLong(0, version).putLong(992, version), Demand.CERTAIN);
+                writeAndRead(READ, value.putLong(0, version).putLong(992, version));
                 // These turn the ring, so that the entry is also renewed.
-                cache.written(row((int) version), value, Demand.CERTAIN);
+                writeAndRead(row((int) version), value);
             }
         });
         long seen = 0;
@@ -90,7 +98,7 @@ class NewestCacheTest {
         for (int round = 0; round < 100; round++) {
             Range range = Range.of(round % 4, 2);
             for (int i = 0; i < 50; i++) {
-                write(row(i), round, Demand.CERTAIN);
+                writeAndRead(row(i), round);
             }
             cache.clear(range);
             for (int i = 0; i < 50; i++) {
@@ -106,7 +114,7 @@ class NewestCacheTest {
     @Test
     void refusesWhatWasLookedUpBeforeAWrite() {
         int ticket = cache.ticket(READ);
-        write(READ, 2, Demand.UNKNOWN);
+        write(READ, 2, false);
         cache.fill(READ, ticket, new byte[] {1});
         assertThat(cache.get(READ, true)).isNull();
     }

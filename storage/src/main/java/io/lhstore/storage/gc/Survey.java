@@ -1,0 +1,77 @@
+package io.lhstore.storage.gc;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.protocol.Range;
+import io.lhstore.storage.record.Stored;
+import io.lhstore.storage.rocks.Database;
+import io.lhstore.storage.rocks.View;
+import io.lhstore.storage.values.ValueFile;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+
+/** One pass over the keys of a range, which finds the newest versions that point into some value files. */
+final class Survey {
+    private static final int READ_BYTES = 256 << 10;
+
+    private final Database database;
+    private final Range range;
+    private final IntSet files;
+
+    /** From an address to where its version's start and commit are in {@link #times}. */
+    private final Long2IntOpenHashMap found = new Long2IntOpenHashMap();
+
+    private final LongArrayList times = new LongArrayList();
+
+    /** Where the pass goes on, or null once it is done. */
+    private byte @Nullable [] cursor;
+
+    Survey(Database database, Range range, List<ValueFile> files) {
+        this.database = database;
+        this.range = range;
+        this.files = IntOpenHashSet.toSet(files.stream().mapToInt(file -> file.id));
+        cursor = Database.startOf(range);
+        found.defaultReturnValue(-1);
+    }
+
+    boolean isDone() {
+        return cursor == null;
+    }
+
+    boolean foundNothing() {
+        return found.isEmpty();
+    }
+
+    /** Passes about so many bytes of keys and versions, and returns what is left of them. */
+    long advance(long budget) throws RocksDBException {
+        try (View view = View.until(Database.after(range.last()), null);
+                RocksIterator keys = database.rocks.newIterator(
+                        view.options.setFillCache(false).setReadaheadSize(READ_BYTES))) {
+            byte[] buffer = new byte[Stored.MAX_BYTES];
+            Stored version = new Stored(ByteString.EMPTY, buffer);
+            for (keys.seek(cursor); budget > 0 && Database.hasEntry(keys); keys.next()) {
+                budget -= 2 * Stored.HEADER_BYTES + keys.value(buffer);
+                if (version.isLarge() && files.contains(ValueFile.idOf(version.address()))) {
+                    found.put(version.address(), times.size());
+                    times.add(version.start());
+                    times.add(version.commit());
+                }
+            }
+            cursor = Database.hasEntry(keys) ? keys.key() : null;
+        }
+        return budget;
+    }
+
+    /** The record's version, if it was its key's newest when the pass came by. */
+    @Nullable
+    Version versionOf(long address, ValueFile.Entry record) {
+        int at = found.get(address);
+        return at < 0 ? null : new Version(record.key(), times.getLong(at), times.getLong(at + 1), record.value());
+    }
+}
