@@ -7,6 +7,7 @@ import io.lhstore.cli.bulk.JsonLines;
 import io.lhstore.cli.bulk.Progress;
 import io.lhstore.cli.bulk.RestoreMark;
 import io.lhstore.cli.text.BadInputException;
+import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import java.io.IOException;
@@ -35,7 +36,7 @@ final class BulkCommands {
 
     @Command(
             name = "export",
-            description = "Write every key at one snapshot as JSON Lines.",
+            description = "Write the keys at one snapshot as JSON Lines.",
             footer = {"  lhstore export pages.jsonl", "  lhstore export - | gzip > pages.jsonl.gz"})
     static final class Export implements Callable<Integer> {
         @Parameters(paramLabel = "FILE", description = "Replaced only once the export is whole; - for standard output.")
@@ -44,24 +45,29 @@ final class BulkCommands {
         @Mixin
         final SnapshotOptions source = new SnapshotOptions();
 
+        @Mixin
+        final ScanOptions which = new ScanOptions();
+
         @Override
         public Integer call() throws IOException {
+            Scan scan = which.scan();
             try (Store store = source.connect();
                     Snapshot snapshot = source.open(store)) {
                 Progress progress = new Progress(System.err, "exported");
                 if (file.equals(STANDARD_STREAM)) {
-                    JsonLines.export(snapshot, new Stdout(), progress);
+                    JsonLines.export(snapshot, scan, new Stdout(), progress);
                 } else if (Files.isRegularFile(file) || Files.notExists(file)) {
                     Durable.write(
                             Files.exists(file) ? file.toRealPath() : file,
-                            out -> JsonLines.export(snapshot, out, progress));
+                            out -> JsonLines.export(snapshot, scan, out, progress));
                 } else {
                     // A pipe or a device must be written to, not replaced.
                     try (OutputStream out = Files.newOutputStream(file)) {
-                        JsonLines.export(snapshot, out, progress);
+                        JsonLines.export(snapshot, scan, out, progress);
                     }
                 }
                 System.err.println(progress + ", as of timestamp " + snapshot.timestamp());
+                which.reportGaps();
                 return Exit.DONE;
             }
         }

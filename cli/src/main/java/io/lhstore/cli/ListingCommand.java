@@ -74,12 +74,26 @@ abstract class ListingCommand implements Callable<Integer> {
 
     @Command(
             name = "scan",
-            description = "Print every key at one snapshot, in hash order: row, tab, column, tab, value.",
-            footer = {"  lhstore scan --limit 20", "  lhstore scan --json | jq -r .row"})
+            description = "Print the keys at one snapshot, in hash order: row, tab, column, tab, value.",
+            footer = {
+                "  lhstore scan --limit 20",
+                "  lhstore scan --at $at --part 3/8 --column-prefix link:",
+                "  lhstore scan --json | jq -r .row"
+            })
     static final class Scan extends ListingCommand {
+        @Mixin
+        final ScanOptions which = new ScanOptions();
+
         @Override
         Stream<Entry> entries(Snapshot snapshot) {
-            return snapshot.scan();
+            return snapshot.scan(which.scan());
+        }
+
+        @Override
+        public Integer call() throws IOException {
+            Integer code = super.call();
+            which.reportGaps();
+            return code;
         }
 
         @Override

@@ -33,8 +33,21 @@ public interface Snapshot extends AutoCloseable {
         return list(row.getBytes(UTF_8), columnPrefix.getBytes(UTF_8));
     }
 
+    /** Goes on where a listing stopped: only the columns above {@code afterColumn}, which is a whole column. */
+    Stream<Entry> list(byte[] row, byte[] columnPrefix, byte[] afterColumn);
+
+    /** As {@link #list(byte[], byte[], byte[])}, from UTF-8. */
+    default Stream<Entry> list(String row, String columnPrefix, String afterColumn) {
+        return list(row.getBytes(UTF_8), columnPrefix.getBytes(UTF_8), afterColumn.getBytes(UTF_8));
+    }
+
     /** Every key once, fetched as for {@link #list}. Rows come in hash order, each with its columns in order. */
-    Stream<Entry> scan();
+    default Stream<Entry> scan() {
+        return scan(Scan.all());
+    }
+
+    /** Some of the keys, in the same order. The nodes filter them, and serve transactions first. */
+    Stream<Entry> scan(Scan scan);
 
     @Override
     void close();

@@ -5,6 +5,7 @@ import io.lhstore.cli.text.Cell;
 import io.lhstore.cli.text.JsonLinesReader;
 import io.lhstore.cli.text.JsonLinesWriter;
 import io.lhstore.client.Entry;
+import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import java.io.IOException;
@@ -17,8 +18,8 @@ import java.util.stream.Stream;
 public final class JsonLines {
     private JsonLines() {}
 
-    public static void export(Snapshot snapshot, OutputStream out, Progress progress) throws IOException {
-        try (Stream<Entry> scan = snapshot.scan();
+    public static void export(Snapshot snapshot, Scan which, OutputStream out, Progress progress) throws IOException {
+        try (Stream<Entry> scan = snapshot.scan(which);
                 JsonLinesWriter writer = new JsonLinesWriter(out)) {
             for (Iterator<Entry> entries = scan.iterator(); entries.hasNext(); ) {
                 Entry entry = entries.next();

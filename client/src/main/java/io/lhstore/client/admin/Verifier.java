@@ -14,6 +14,7 @@ import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.ScanFilter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,7 +27,8 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
 /**
- * Compares every replica with its leader at one snapshot, page by page. A split or a move under a page can make sound
+ * Compares every replica with its leader at one snapshot, page by page. The nodes send digests, and only a page whose
+ * digests differ is fetched, to name the key. A split or a move under a page can make sound
  * replicas seem to differ, so a difference counts only if it is still there with a fresh table.
  */
 final class Verifier {
@@ -49,6 +51,7 @@ final class Verifier {
 
     private final Cluster cluster;
     private final long timestamp;
+    private final boolean digests;
     private final LongAdder keys = new LongAdder();
     private final Map<Integer, String> problems = new ConcurrentSkipListMap<>();
     /** Replaced as a whole, never changed. */
@@ -58,6 +61,7 @@ final class Verifier {
         this.cluster = cluster;
         this.timestamp = timestamp;
         this.survey = cluster.survey(Cluster.BRIEF);
+        this.digests = survey.layout().featureLevel() >= 2;
     }
 
     Verification run() {
@@ -72,7 +76,7 @@ final class Verifier {
             }
         };
         Driver.join(CompletableFuture.allOf(Stream.generate(() -> CompletableFuture.runAsync(worker, Threads.BLOCKING))
-                .limit(BUCKETS_AT_ONCE)
+                .limit(Math.max(BUCKETS_AT_ONCE, digests ? layout.members().size() : 0))
                 .toArray(CompletableFuture<?>[]::new)));
         return new Verification(buckets.size(), keys.sum(), List.copyOf(problems.values()));
     }
@@ -122,13 +126,21 @@ final class Verifier {
             }
             members.add(member);
         }
-        Response leader = Driver.join(cluster.ask(null, scan(from, bucket, 0), millis));
-        Map<Integer, CompletableFuture<Response>> replicas = new LinkedHashMap<>();
-        for (Member member : members) {
-            replicas.put(
-                    member.getId(),
-                    cluster.ask(member.getAddress(), scan(from, bucket, leader.getAppliedIndex()), millis));
+        if (digests) {
+            Response leader = Driver.join(cluster.ask(null, scan(from, bucket, 0, true), millis));
+            boolean same = !leader.getDigest().getMalformed()
+                    && ask(members, scan(from, bucket, leader.getAppliedIndex(), true), millis).values().stream()
+                            .map(Driver::join)
+                            .allMatch(page -> page.getDigest().equals(leader.getDigest())
+                                    && page.getResume().equals(leader.getResume()));
+            if (same && leader.hasDigest()) {
+                keys.add(leader.getDigest().getKeys());
+                return leader.getResume();
+            }
         }
+        Response leader = Driver.join(cluster.ask(null, scan(from, bucket, 0, false), millis));
+        Map<Integer, CompletableFuture<Response>> replicas =
+                ask(members, scan(from, bucket, leader.getAppliedIndex(), false), millis);
         ByteString end = leader.getResume();
         for (CompletableFuture<Response> replica : replicas.values()) {
             ByteString resume = Driver.join(replica).getResume();
@@ -145,6 +157,12 @@ final class Verifier {
         }
         keys.add(expected.size());
         return end;
+    }
+
+    private Map<Integer, CompletableFuture<Response>> ask(List<Member> members, Request scan, long millis) {
+        Map<Integer, CompletableFuture<Response>> pages = new LinkedHashMap<>();
+        members.forEach(member -> pages.put(member.getId(), cluster.ask(member.getAddress(), scan, millis)));
+        return pages;
     }
 
     private static void compare(List<Response.Entry> leader, List<Response.Entry> replica, int node) throws Difference {
@@ -170,12 +188,15 @@ final class Verifier {
         return end.isEmpty() || Keys.ORDER.compare(key, end) < 0;
     }
 
-    private Request scan(ByteString from, int bucket, long replicaIndex) {
+    private Request scan(ByteString from, int bucket, long replicaIndex, boolean digest) {
         return Request.newBuilder()
                 .setKey(from)
                 .setTimestamp(timestamp)
                 .setBucket(bucket)
-                .setScan(Request.Scan.newBuilder().setLimit(PAGE_KEYS).setReplicaIndex(replicaIndex))
+                .setScan(Request.Scan.newBuilder()
+                        .setLimit(PAGE_KEYS)
+                        .setReplicaIndex(replicaIndex)
+                        .setFilter(ScanFilter.newBuilder().setDigest(digest)))
                 .build();
     }
 }

@@ -4,12 +4,15 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
+import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.engine.CommitStage;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.ScanFilters;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -20,18 +23,14 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Txn} as its caller sees it. Writes are buffered on the caller's thread, and reads look there first. */
 public final class BlockingTransaction implements Transaction {
-    private static final List<ByteString> FIRST_BYTES = IntStream.range(0, 256)
-            .mapToObj(first -> ByteString.copyFrom(new byte[] {(byte) first}))
-            .toList();
-
     private final Driver driver;
     private final Txn txn;
     private final Writes writes = new Writes();
@@ -123,30 +122,56 @@ public final class BlockingTransaction implements Transaction {
     @Override
     public Stream<Entry> list(byte[] row, byte[] columnPrefix) {
         ByteString prefix = Key.of(row, columnPrefix).encoded();
-        return stream(prefix, List.of(prefix));
+        return list(prefix, prefix);
     }
 
     @Override
-    public Stream<Entry> scan() {
-        return stream(ByteString.EMPTY, FIRST_BYTES);
+    public Stream<Entry> list(byte[] row, byte[] columnPrefix, byte[] afterColumn) {
+        return list(
+                Key.of(row, columnPrefix).encoded(),
+                Scan.all().after(Key.of(row, afterColumn)).from());
+    }
+
+    private Stream<Entry> list(ByteString prefix, ByteString after) {
+        ByteString from = Keys.ORDER.compare(after, prefix) > 0 ? after : prefix;
+        Pager.Pages pages = (same, next, limit) -> driver.submit(engine -> txn.scan(prefix, next, limit));
+        return stream(
+                pages,
+                from.startsWith(prefix) ? List.of(prefix) : List.of(),
+                from,
+                key -> key.startsWith(prefix),
+                key -> true);
+    }
+
+    @Override
+    public Stream<Entry> scan(Scan scan) {
+        checkOpen();
+        return stream(
+                new ScanPages(driver, timestamp(), scan),
+                ScanPages.prefixes(scan),
+                scan.from(),
+                key -> !ScanFilters.isBeyond(scan.filter(), key),
+                key -> ScanFilters.accepts(scan.filter(), key));
     }
 
     /** Own writes are copied, so the stream does not change if the caller writes while reading it. */
-    private Stream<Entry> stream(ByteString common, List<ByteString> prefixes) {
+    private Stream<Entry> stream(
+            Pager.Pages pages,
+            List<ByteString> prefixes,
+            ByteString from,
+            Predicate<ByteString> within,
+            Predicate<ByteString> wanted) {
         checkOpen();
-        List<Map.Entry<ByteString, Optional<ByteString>>> own = new ArrayList<>();
-        for (Map.Entry<ByteString, Optional<ByteString>> write :
-                writes.view().tailMap(common, true).entrySet()) {
-            if (!write.getKey().startsWith(common)) {
-                break;
-            }
-            own.add(Map.entry(write.getKey(), write.getValue()));
-        }
-        Listing.Pages pages = (prefix, from, limit) -> {
+        List<Map.Entry<ByteString, Optional<ByteString>>> own = writes.view().tailMap(from, true).entrySet().stream()
+                .takeWhile(write -> within.test(write.getKey()))
+                .filter(write -> wanted.test(write.getKey()))
+                .map(write -> Map.entry(write.getKey(), write.getValue()))
+                .toList();
+        Pager.Pages whileOpen = (prefix, next, limit) -> {
             checkOpen();
-            return driver.submit(engine -> txn.scan(prefix, from, limit));
+            return pages.fetch(prefix, next, limit);
         };
-        return StreamSupport.stream(new Listing(pages, prefixes, own), false);
+        return StreamSupport.stream(new Listing(new Pager(whileOpen, prefixes, from), own), false);
     }
 
     @Override

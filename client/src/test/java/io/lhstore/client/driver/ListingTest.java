@@ -36,7 +36,7 @@ class ListingTest {
                 default -> stored.put(key, value);
             }
         }
-        Listing.Pages pages = (prefix, from, limit) -> {
+        Pager.Pages pages = (prefix, from, limit) -> {
             List<Response.Entry> rest = stored.tailMap(from).entrySet().stream()
                     .filter(entry -> entry.getKey().startsWith(prefix))
                     .map(entry -> Response.Entry.newBuilder()
@@ -55,7 +55,9 @@ class ListingTest {
 
         Map<ByteString, ByteString> expected = new TreeMap<>(stored);
         own.forEach((key, value) -> expected.compute(key, (same, old) -> value.orElse(null)));
-        assertThat(StreamSupport.stream(new Listing(pages, prefixes, List.copyOf(own.entrySet())), false)
+        assertThat(StreamSupport.stream(
+                                new Listing(new Pager(pages, prefixes, ByteString.EMPTY), List.copyOf(own.entrySet())),
+                                false)
                         .toList())
                 .isEqualTo(expected.entrySet().stream()
                         .map(entry -> new Entry(

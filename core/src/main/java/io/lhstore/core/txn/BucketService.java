@@ -34,7 +34,7 @@ public final class BucketService implements Service {
         lease = new Lease(bucket, tenure, cells.proposals, shared.oracle);
         ReadMarks marks = new ReadMarks(shared.reads, lease);
         gets = new Gets(tenure, cells, lease, marks);
-        scans = new Scans(tenure, cells, lease, marks, bucket.range());
+        scans = new Scans(tenure, cells, lease, marks, shared.bulk, bucket.range());
         prewrites = new Prewrites(tenure, cells, lease, marks);
         primaries = new Primaries(tenure, cells);
         resolver = new Resolver(tenure, cells);

@@ -16,12 +16,14 @@ public final class BucketServices {
     final KeyBounds reads;
 
     final OracleWatch oracle;
+    final BulkQueue bulk;
 
     public BucketServices(Context context, OracleWatch oracle) {
         int slots = context.settings.getInt(Setting.RECENT_WRITE_SLOTS);
         writes = new KeyBounds(slots);
         reads = new KeyBounds(slots);
         this.oracle = oracle;
+        bulk = new BulkQueue(context);
     }
 
     public Service open(Bucket bucket, Tenure tenure) {

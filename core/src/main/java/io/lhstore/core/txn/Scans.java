@@ -10,9 +10,14 @@ import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.ScanFilters;
+import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.ScanFilter;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -21,41 +26,34 @@ import java.util.function.UnaryOperator;
 public final class Scans {
     private static final int DEFAULT_LIMIT = 10_000;
 
+    /** A lock that has lasted this long has its primary in a bucket without a quorum, or a very slow owner. */
+    private static final int UNDECIDED_MILLIS = 10_000;
+
     private final Tenure tenure;
     private final Context context;
     private final Cells cells;
     private final Lease lease;
     private final ReadMarks marks;
+    private final BulkQueue queue;
     private final Range range;
 
-    Scans(Tenure tenure, Cells cells, Lease lease, ReadMarks marks, Range range) {
+    Scans(Tenure tenure, Cells cells, Lease lease, ReadMarks marks, BulkQueue queue, Range range) {
         this.tenure = tenure;
         this.cells = cells;
         this.lease = lease;
         this.marks = marks;
+        this.queue = queue;
         this.range = range;
         context = tenure.context();
     }
 
     /** Answers from the rows as they are. {@code guard} drops the result if the replica has changed meanwhile. */
     public static void readPage(
-            Call call, Range range, long applied, Context context, UnaryOperator<Consumer<Rows.Page>> guard) {
-        Request request = call.request();
-        ByteString prefix = request.getScan().getPrefix();
-        int limit = request.getScan().getLimit() > 0 ? request.getScan().getLimit() : DEFAULT_LIMIT;
+            Call call, Range range, long applied, Context context, UnaryOperator<Consumer<Response.Builder>> guard) {
         int bytes = context.settings.getInt(Setting.BATCH_BYTES);
-        Function<Rows, Rows.Page> scan =
-                rows -> rows.scan(request.getKey(), prefix, range.last(), request.getTimestamp(), limit, bytes);
-        Consumer<Rows.Page> done = guard.apply(page -> {
-            if (!SafePoint.refuses(call, context.safePoint(), context)) {
-                call.reply(response(page, range, prefix).setAppliedIndex(applied));
-            }
-        });
-        if (prefix.size() > Keys.POSITION_BYTES) {
-            context.rows.read(scan, Rows.Page::bytes, done);
-        } else {
-            context.rows.inBulk(scan, done);
-        }
+        context.rows.inBulk(
+                (Rows rows) -> page(rows, call.request(), range, bytes, Set.of()),
+                guard.apply(answer(call, applied, context)));
     }
 
     void serve(Call call) {
@@ -78,11 +76,16 @@ public final class Scans {
     private void awaitLocks(Call call, long lastLock) {
         Request request = call.request();
         Cell locked = null;
+        Set<ByteString> undecided = new TreeSet<>(Keys.ORDER);
         Batch newest = Batch.PAST;
         for (Cell cell : cells.all()) {
             boolean blocks = cell.blocks(request.getTimestamp()) && cell.lockNumber() <= lastLock;
             if ((blocks || cell.outcomes != null) && isWithin(request, cell.key)) {
-                if (blocks && (locked == null || cell.lockNumber() > locked.lockNumber())) {
+                if (blocks
+                        && request.getScan().getFilter().getSkipUndecided()
+                        && context.now() - cell.lockedAt > UNDECIDED_MILLIS) {
+                    undecided.add(cell.key);
+                } else if (blocks && (locked == null || cell.lockNumber() > locked.lockNumber())) {
                     locked = cell;
                 }
                 if (cell.outcomes != null && cell.outcomes.batch.number > newest.number) {
@@ -91,7 +94,7 @@ public final class Scans {
             }
         }
         if (locked == null) {
-            cells.proposals.afterWritten(newest, call, () -> read(call));
+            cells.proposals.afterWritten(newest, call, () -> read(call, undecided));
             return;
         }
         context.count(Counter.LOCK_WAITS);
@@ -103,25 +106,68 @@ public final class Scans {
     }
 
     private static boolean isWithin(Request scan, ByteString key) {
-        return key.startsWith(scan.getScan().getPrefix()) && Keys.ORDER.compare(key, scan.getKey()) >= 0;
+        return key.startsWith(scan.getScan().getPrefix())
+                && Keys.ORDER.compare(key, scan.getKey()) >= 0
+                && ScanFilters.accepts(scan.getScan().getFilter(), key);
     }
 
-    private void read(Call call) {
-        readPage(call, range, tenure.applied(), context, tenure::whileLasting);
+    private void read(Call call, Set<ByteString> undecided) {
+        Request.Scan scan = call.request().getScan();
+        boolean listing = scan.getPrefix().size() > Keys.POSITION_BYTES;
+        // A digest is compared with those of other replicas, so its page must end where theirs do.
+        int bytes = listing || scan.getFilter().getDigest()
+                ? context.settings.getInt(Setting.BATCH_BYTES)
+                : queue.pageBytes();
+        Function<Rows, Response.Builder> read = rows -> page(rows, call.request(), range, bytes, undecided);
+        Consumer<Response.Builder> done = tenure.whileLasting(answer(call, tenure.applied(), context));
+        if (listing) {
+            context.rows.read(read, page -> page.build().getSerializedSize(), done);
+        } else {
+            queue.run(call, read, done);
+        }
     }
 
-    private static Response.Builder response(Rows.Page page, Range range, ByteString prefix) {
+    private static Consumer<Response.Builder> answer(Call call, long applied, Context context) {
+        return page -> {
+            if (!SafePoint.refuses(call, context.safePoint(), context)) {
+                call.reply(page.setAppliedIndex(applied));
+            }
+        };
+    }
+
+    /** Runs on a worker, which so spares the node's thread all work for each key but the sending. */
+    private static Response.Builder page(
+            Rows rows, Request request, Range range, int bytes, Set<ByteString> undecided) {
+        Request.Scan scan = request.getScan();
+        ScanFilter filter = scan.getFilter();
+        long last = ScanFilters.last(filter, range.last());
+        int limit = scan.getLimit() > 0 ? scan.getLimit() : DEFAULT_LIMIT;
+        Rows.Page page = rows.scan(request.getKey(), scan.getPrefix(), last, request.getTimestamp(), limit, bytes);
         Response.Builder response = Response.newBuilder();
         for (Version version : page.versions()) {
-            response.addEntries(Response.Entry.newBuilder()
-                    .setKey(version.key())
-                    .setValue(Objects.requireNonNull(version.value())));
+            if (ScanFilters.accepts(filter, version.key()) && !undecided.contains(version.key())) {
+                response.addEntries(Response.Entry.newBuilder()
+                        .setKey(version.key())
+                        .setValue(Objects.requireNonNull(version.value())));
+            }
+        }
+        for (ByteString key : undecided) {
+            if (page.resume() == null || Keys.ORDER.compare(key, page.resume()) < 0) {
+                response.addGaps(KeyGap.newBuilder()
+                        .setFirst(Keys.position(key))
+                        .setLast(Keys.position(key))
+                        .setKey(key));
+            }
+        }
+        if (filter.getDigest()) {
+            response.setDigest(ScanFilters.digest(response.getEntriesList(), range))
+                    .clearEntries();
         }
         if (page.resume() != null) {
             return response.setResume(page.resume());
         }
         ByteString nextBucket = Keys.startOf(range.last() + 1);
-        return range.last() != Range.ALL.last() && nextBucket.startsWith(prefix)
+        return range.last() != Range.ALL.last() && nextBucket.startsWith(scan.getPrefix())
                 ? response.setResume(nextBucket)
                 : response;
     }

@@ -1,0 +1,118 @@
+package io.lhstore.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.wire.ScanFilter;
+import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which keys {@link Snapshot#scan(Scan)} reads. It is immutable: each method returns a narrower scan.
+ *
+ * <pre>{@code
+ * snapshot.scan(Scan.all().part(3, 200).columnPrefix("link:").after(lastKeyDone))
+ * }</pre>
+ */
+public final class Scan {
+    private static final Scan ALL =
+            new Scan(Keys.startOf(0), ScanFilter.newBuilder().setLast(-1).build(), null);
+
+    private final ByteString from;
+    private final ScanFilter filter;
+    private final @Nullable Gaps gaps;
+
+    private Scan(ByteString from, ScanFilter filter, @Nullable Gaps gaps) {
+        this.from = from;
+        this.filter = filter;
+        this.gaps = gaps;
+    }
+
+    public static Scan all() {
+        return ALL;
+    }
+
+    /**
+     * One of {@code count} parts of about equal size, numbered from 1. Parts depend only on the rows' hashes, so those
+     * of one timestamp add up to the whole, however the file splits meanwhile. A row is never divided.
+     */
+    public Scan part(int number, int count) {
+        if (number < 1 || number > count) {
+            throw new IllegalArgumentException("there is no part " + number + " of " + count + ": parts count from 1");
+        }
+        return positions(boundary(number - 1, count), boundary(number, count) - 1);
+    }
+
+    /** The rows at these positions, inclusive and unsigned, such as those of a {@link Gap}. */
+    public Scan positions(long first, long last) {
+        long end = Long.compareUnsigned(last, filter.getLast()) < 0 ? last : filter.getLast();
+        return new Scan(
+                later(Keys.startOf(first)), filter.toBuilder().setLast(end).build(), gaps);
+    }
+
+    /** Rows are stored by hash, so the nodes still pass over all keys. They send only these. */
+    public Scan rowPrefix(byte[] prefix) {
+        LimitExceededException.check("a row prefix", prefix.length, Limits.ROW_BYTES, "bytes");
+        return new Scan(
+                from,
+                filter.toBuilder().setRowPrefix(ByteString.copyFrom(prefix)).build(),
+                gaps);
+    }
+
+    public Scan rowPrefix(String prefix) {
+        return rowPrefix(prefix.getBytes(UTF_8));
+    }
+
+    public Scan columnPrefix(byte[] prefix) {
+        LimitExceededException.check("a column prefix", prefix.length, Limits.COLUMN_BYTES, "bytes");
+        return new Scan(
+                from,
+                filter.toBuilder().setColumnPrefix(ByteString.copyFrom(prefix)).build(),
+                gaps);
+    }
+
+    public Scan columnPrefix(String prefix) {
+        return columnPrefix(prefix.getBytes(UTF_8));
+    }
+
+    /** Goes on where a scan stopped that gave this key last. The key need not exist. */
+    public Scan after(Key key) {
+        return new Scan(later(key.encoded().concat(ByteString.copyFrom(new byte[1]))), filter, gaps);
+    }
+
+    /**
+     * Goes on without the buckets that give no answer within the store's timeout, and without keys whose locks have
+     * been undecided for ten seconds. What it leaves out is added to {@code gaps}.
+     */
+    public Scan skipUnavailable(Gaps gaps) {
+        return new Scan(from, filter.toBuilder().setSkipUndecided(true).build(), gaps);
+    }
+
+    /** The first encoded key, for tools that speak the wire protocol. */
+    public ByteString from() {
+        return from;
+    }
+
+    /** For tools that speak the wire protocol. */
+    public ScanFilter filter() {
+        return filter;
+    }
+
+    /** Null unless it skips what is unavailable. */
+    public @Nullable Gaps gaps() {
+        return gaps;
+    }
+
+    private ByteString later(ByteString key) {
+        return Keys.ORDER.compare(key, from) > 0 ? key : from;
+    }
+
+    private static long boundary(int parts, int count) {
+        return BigInteger.valueOf(parts)
+                .shiftLeft(Long.SIZE)
+                .divide(BigInteger.valueOf(count))
+                .longValue();
+    }
+}

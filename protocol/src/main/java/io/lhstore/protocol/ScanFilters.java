@@ -1,0 +1,49 @@
+package io.lhstore.protocol;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.wire.PageDigest;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.ScanFilter;
+import java.util.List;
+
+/** What a scan's filter means, on a node and in a client. */
+public final class ScanFilters {
+    private ScanFilters() {}
+
+    /** The last position to read, in a bucket that ends there. */
+    public static long last(ScanFilter filter, long end) {
+        return filter.hasLast() && Long.compareUnsigned(filter.getLast(), end) < 0 ? filter.getLast() : end;
+    }
+
+    public static boolean isBeyond(ScanFilter filter, ByteString key) {
+        return filter.hasLast() && Long.compareUnsigned(Keys.position(key), filter.getLast()) > 0;
+    }
+
+    public static boolean accepts(ScanFilter filter, ByteString key) {
+        if (filter.getRowPrefix().isEmpty() && filter.getColumnPrefix().isEmpty()) {
+            return !isBeyond(filter, key);
+        }
+        int columnAt = Keys.HEADER_BYTES + Keys.rowLength(key);
+        return !isBeyond(filter, key)
+                && key.substring(Keys.HEADER_BYTES, columnAt).startsWith(filter.getRowPrefix())
+                && key.substring(columnAt).startsWith(filter.getColumnPrefix());
+    }
+
+    /** Equal for equal pages. It finds damage, and is no defence against forgery. */
+    public static PageDigest digest(List<Response.Entry> entries, Range range) {
+        HashStream64 hash = Hashing.xxh3_64().hashStream();
+        boolean malformed = false;
+        for (Response.Entry entry : entries) {
+            hash.putByteArray(entry.getKey().toByteArray())
+                    .putByteArray(entry.getValue().toByteArray());
+            malformed |= !Keys.isValid(entry.getKey()) || !range.contains(Keys.position(entry.getKey()));
+        }
+        return PageDigest.newBuilder()
+                .setKeys(entries.size())
+                .setHash(hash.getAsLong())
+                .setMalformed(malformed)
+                .build();
+    }
+}
