@@ -36,6 +36,9 @@ final class NodeServer {
     /** The launcher waits for this in the log. */
     static final String LISTENING = "listening on";
 
+    /** Within the ten seconds that container runtimes allow. */
+    private static final int LEAVE_SECONDS = 8;
+
     private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
 
     private final NodeConfig config;
@@ -132,6 +135,9 @@ final class NodeServer {
         LiveProcess process = new LiveProcess(metrics, network::caller);
         node.setProcess(process);
         loop.scheduleWithFixedDelay(process::mark, 0, LiveProcess.MARK_SECONDS, TimeUnit.SECONDS);
+        network.whenPeerLost(node::lost);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> handOver(node), "lhstore-leave"));
+
         Monitor monitor = new Monitor(
                 metrics,
                 () -> read(node),
@@ -153,6 +159,27 @@ final class NodeServer {
                     config.data());
         }));
         return monitor;
+    }
+
+    /** On SIGTERM. The process ends when this returns. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The polling ends with the process.
+    private void handOver(Node node) {
+        if (loop.stopped().isDone()) {
+            return;
+        }
+        LOG.info("handing over, and then stopping");
+        CompletableFuture<String> outcome = new CompletableFuture<>();
+        loop.execute(() -> loop.guard(() -> {
+            node.leave();
+            Runnable poll = () -> {
+                if (node.hasLeft()) {
+                    outcome.complete("stopped");
+                }
+            };
+            loop.scheduleWithFixedDelay(() -> loop.guard(poll), 0, 10, TimeUnit.MILLISECONDS);
+        }));
+        LOG.info(outcome.completeOnTimeout("stopped before all was handed over", LEAVE_SECONDS, TimeUnit.SECONDS)
+                .join());
     }
 
     /** From any thread but the loop's. */

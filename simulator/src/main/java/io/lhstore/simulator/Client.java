@@ -90,6 +90,11 @@ final class Client implements Wires.Endpoint, Transport {
     }
 
     @Override
+    public void reset(String address) {
+        submit(() -> engine.disconnected(address, "connection reset"));
+    }
+
+    @Override
     public void arrive(Port from, Frame frame) {
         for (Response response : frame.getResponsesList()) {
             history.forwarded(name, response.getForwards());

@@ -12,6 +12,12 @@ enum Fault {
     /** A node that only clients reach, and whose clock stands still, so it goes on thinking that it leads. */
     DELUSION,
     CRASH,
+    /** Only the process ends, so its connections are reset. */
+    KILL,
+    /** The process hands over what it leads, and then ends. */
+    SIGTERM,
+    /** A live node's connections are reset, which the others take for its death. */
+    FALSE_RESET,
     /** Every node at once. */
     POWER_LOSS,
     /** An append fails with nothing, part or all of it on the disk. */

@@ -159,6 +159,18 @@ final class Nemesis {
                 host.crash();
                 yield host::start;
             }
+            case KILL -> {
+                host.kill();
+                yield host::start;
+            }
+            case SIGTERM -> {
+                host.terminate();
+                yield host::start;
+            }
+            case FALSE_RESET -> {
+                wires.reset(host.self().getAddress());
+                yield () -> {};
+            }
             case POWER_LOSS -> {
                 cluster.hosts().forEach(Host::crash);
                 yield () -> cluster.hosts().forEach(each -> world.after(dice.nextLong(300 * MILLI), each::start));

@@ -111,6 +111,28 @@ public final class Node {
         }
     }
 
+    /** The connection to that node was reset or refused. It is only a hint, so a false one does no harm. */
+    public void lost(String address) {
+        for (Member member : context.layout.members()) {
+            int node = member.getId();
+            boolean known = context.peers.isGone(node) && context.peers.isSuspect(node, context.now());
+            if (member.getAddress().equals(address) && node != context.self() && !known) {
+                router.lose(node);
+                replicas.lose(node);
+            }
+        }
+    }
+
+    /** Hands over all that this node leads, so that it can stop without being missed. */
+    public void leave() {
+        replicas.leave();
+    }
+
+    /** After {@link #leave}: whether nothing is gained by waiting any longer. */
+    public boolean hasLeft() {
+        return replicas.hasLeft();
+    }
+
     /** Call every {@link Setting#TICK_MILLIS}. */
     public void tick(long monotonicMillis, long wallMillis) {
         context.clock.tick(monotonicMillis, wallMillis);
@@ -179,6 +201,7 @@ public final class Node {
                 .setDiskFull(context.disk.isFull())
                 .setLockCutoff(context.peers.lockCutoff(context.self()))
                 .setStrained(admission.isStrained() || replicas.isSettling())
+                .setLeaving(context.peers.isGone(context.self()))
                 .setHurried(context.hurry.isOn());
     }
 

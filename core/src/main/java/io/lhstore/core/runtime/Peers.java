@@ -41,7 +41,11 @@ public final class Peers {
         heardAt.put(node, now);
         suspectUntil.remove(node);
         noteLocks(node, frame.getLockCutoff());
-        gone.remove(node);
+        if (frame.getLeaving()) {
+            gone.add(node);
+        } else {
+            gone.remove(node);
+        }
         if (frame.getDiskFull()) {
             full.add(node);
         } else {

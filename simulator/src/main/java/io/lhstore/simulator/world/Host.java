@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * write, and on an empty disk after damage. Any other exception from the node ends the run.
  */
 public final class Host implements Wires.Endpoint {
+    private static final long LEAVE_PATIENCE = 8 * World.SECOND;
     private static final long RESTART_DELAY = 200 * World.MILLI;
     private static final Request.Inspect EVERYTHING =
             Request.Inspect.newBuilder().setAllReplicas(true).setLocks(5).build();
@@ -84,6 +85,35 @@ public final class Host implements Wires.Endpoint {
             world.note(name(), "crashes");
             stop();
         }
+    }
+
+    /** The process ends and the machine stays, so that its connections are reset. */
+    public void kill() {
+        crash();
+        wires.reset(self.getAddress());
+    }
+
+    /** SIGTERM: the process ends once it has handed over. Unless {@link #start} is called meanwhile, it stays down. */
+    public void terminate() {
+        Boot leaving = boot;
+        if (leaving != null) {
+            wanted = false;
+            leaving.loop.submit(leaving.node::leave);
+            endOnceLeft(leaving, world.now() + LEAVE_PATIENCE);
+        }
+    }
+
+    private void endOnceLeft(Boot leaving, long deadline) {
+        world.after(
+                10 * World.MILLI,
+                () -> leaving.loop.submit(() -> {
+                    if (leaving.node.hasLeft() || world.now() > deadline) {
+                        stopAndRestart();
+                        wires.reset(self.getAddress());
+                    } else {
+                        endOnceLeft(leaving, deadline);
+                    }
+                }));
     }
 
     public void destroy() {
@@ -192,6 +222,14 @@ public final class Host implements Wires.Endpoint {
         Boot receiver = boot;
         if (receiver != null) {
             receiver.loop.submit(() -> exitIfRemoved(() -> receiver.node.receive(from.number(), frame)));
+        }
+    }
+
+    @Override
+    public void reset(String address) {
+        Boot receiver = boot;
+        if (receiver != null) {
+            receiver.loop.submit(() -> receiver.node.lost(address));
         }
     }
 

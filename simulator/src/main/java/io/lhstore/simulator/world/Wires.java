@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,9 @@ public final class Wires {
         String name();
 
         void arrive(Port from, Frame frame);
+
+        /** Its connection to that address was reset. */
+        default void reset(String address) {}
     }
 
     /** An endpoint's place on the network. The number serves as the connection number of what it sends. */
@@ -112,6 +116,16 @@ public final class Wires {
 
     public void reply(Port from, long connection, Frame frame) {
         send(from, ports.get(Math.toIntExact(connection - 1)), frame);
+    }
+
+    /** All that can be reached from the address see their connections to it reset, each after a delay of its own. */
+    public void reset(String address) {
+        Port from = Objects.requireNonNull(byAddress.get(address));
+        for (Port to : ports) {
+            if (!to.equals(from) && cutBetween(from, to) == null) {
+                world.after(weather.latency.draw(dice), () -> to.endpoint.reset(address));
+            }
+        }
     }
 
     /** Delivers at once, whatever the cuts, taps and weather. */
