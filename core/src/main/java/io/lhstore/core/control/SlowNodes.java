@@ -61,6 +61,12 @@ final class SlowNodes {
         double meanLateMillis() {
             return (double) lateMillis / answers;
         }
+
+        @Override
+        public String toString() {
+            return "node %d %.1f (%d answers, disk %d, stalled %d)"
+                    .formatted(host.id, meanLateMillis(), answers, diskMillis, stalledMillis);
+        }
     }
 
     private final Roster roster;
@@ -100,11 +106,11 @@ final class SlowNodes {
                 .filter(pace -> pace.answers >= LEAST_ANSWERS && !pace.warming)
                 .sorted(Comparator.comparingDouble(Pace::meanLateMillis))
                 .toList();
+        LOG.debug("Mean lateness in ms: {}", judged);
         for (Pace pace : judged.reversed()) {
             double usual = judged.get((judged.size() - 1) / 2).meanLateMillis();
             pace.score = Math.clamp(pace.score + (isLate(pace, usual) ? BAD_WINDOW : -1), 0, SLOW_SCORE);
             if (pace.score == SLOW_SCORE) {
-                LOG.debug("Node {} is {} ms late", pace.host.id, pace.meanLateMillis());
                 convict(pace);
             }
         }

@@ -45,7 +45,7 @@ public final class Context {
         hurry = new Hurry(clock);
         hotRows = new HotRows(clock);
         outbox = new Outbox(environment.network(), layout, counters, settings);
-        disk = new DiskWatch(environment.workers(), clock, settings);
+        disk = new DiskWatch(environment, clock, settings);
         Environment watched = environment.with(disk);
         log = new SharedLog(watched, settings, clock, counters);
         spill = new SharedSpill(environment, counters, settings.get(Setting.DISK_RESERVE_BYTES));

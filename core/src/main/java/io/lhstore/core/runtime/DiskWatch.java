@@ -1,5 +1,7 @@
 package io.lhstore.core.runtime;
 
+import io.lhstore.core.io.Environment;
+import io.lhstore.core.io.Rows;
 import io.lhstore.core.io.Workers;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
@@ -19,16 +21,19 @@ public final class DiskWatch implements Workers {
     }
 
     private final Workers workers;
+    private final Rows rows;
     private final Clock clock;
     private final long reserveBytes;
     private final long stallMillis;
     private final Map<Lane, Queue> queues = new EnumMap<>(Lane.class);
+    private long rowsWellAt;
     private boolean full;
     private boolean tight;
     private boolean stuck;
 
-    DiskWatch(Workers workers, Clock clock, Settings settings) {
-        this.workers = workers;
+    DiskWatch(Environment environment, Clock clock, Settings settings) {
+        workers = environment.workers();
+        rows = environment.rows();
         this.clock = clock;
         reserveBytes = settings.get(Setting.DISK_RESERVE_BYTES);
         stallMillis = settings.get(Setting.DISK_STALL_MILLIS);
@@ -62,7 +67,10 @@ public final class DiskWatch implements Workers {
 
     /** To be called every tick. */
     public void review() {
-        stuck = false;
+        if (rows.holdup() == null) {
+            rowsWellAt = clock.now();
+        }
+        stuck = clock.now() - rowsWellAt > stallMillis;
         for (Queue queue : queues.values()) {
             stuck |= queue.outstanding > 0 && clock.now() - queue.movedAt > stallMillis;
         }
