@@ -95,6 +95,7 @@ final class RaftSimulation {
         sometimes(3, replica -> copies.put(replica.id, replica.disk));
         sometimes(3, this::rollBack);
         sometimes(3, this::empty);
+        sometimes(10, RaftSimulation::trustIfEmptied);
     }
 
     void run() {
@@ -273,6 +274,13 @@ final class RaftSimulation {
         if (minority || (oldCopy == null && losesMajorities)) {
             majorityLost |= !minority;
             forget(replica, Disk.EMPTY);
+        }
+    }
+
+    /** An operator's mistake, which must change nothing. */
+    private static void trustIfEmptied(SimulatedReplica replica) {
+        if (replica.raft.isEmptied()) {
+            replica.raft.trust();
         }
     }
 

@@ -47,6 +47,24 @@ class LostMajorityFaultsTest extends Script {
     }
 
     @Test
+    void theChildOfAnEmptiedBucketWaitsToo() {
+        controlNodes = 3;
+        start(3, 1);
+        growTo(2);
+        awaitRest();
+        List<Host> holders = holders(1);
+        String key = keyIn(1, 2, "k");
+        holders.getLast().crash();
+        put(key, "acknowledged");
+        Runnable disksAreFound = empty(holders.subList(0, 2));
+        holders.forEach(Host::start);
+
+        assertNoAnswer(key);
+        disksAreFound.run();
+        assertThat(get(key)).isEqualTo("acknowledged");
+    }
+
+    @Test
     void theControlGroupAndTheOracleWaitToo() {
         controlNodes = 3;
         start(3, 1);

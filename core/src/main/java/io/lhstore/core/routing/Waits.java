@@ -21,8 +21,8 @@ final class Waits {
         }
         return name + " has no leader: too few of its nodes "
                 + replica.raft().configuration().getVotersList()
-                + " are up. A node that has restarted can't stand in for one that is down, because its disk may be an"
-                + " old copy. Start the missing nodes, or, if a restarted node's disk is current, run"
-                + " `lhstore node trust ID`";
+                + " are up with their data. A node that has restarted can't stand in for one that is down, because its"
+                + " disk may be an old copy. `lhstore status` says whether to start a node, to run `lhstore node trust`,"
+                + " or to recover";
     }
 }
