@@ -12,12 +12,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A copy of the placement table, kept current with deltas. Version 0 is empty. Not thread-safe. */
 public final class Layout {
     /** Followers of the table are mostly one or two versions behind, and ask for the same few deltas. */
     private static final int CACHED_DELTAS = 8;
+
+    /** So many placements fit in a frame unpacked, for a reader that knows neither pages nor packing. */
+    private static final int MOST_PLAIN = 1_000_002;
+    /** Packing is not worth it for fewer. */
+    private static final int FEW = 1024;
 
     private Table header = Table.newBuilder().setBuckets(1).build();
     private final NavigableMap<Integer, Member> members = new TreeMap<>();
@@ -35,7 +41,12 @@ public final class Layout {
         if (version() == 0) {
             placements = new Placements(table.getParameters().getReplicas());
         }
-        header = table.toBuilder().clearSince().clearMembers().clearPlacements().build();
+        header = table.toBuilder()
+                .clearSince()
+                .clearMembers()
+                .clearPlacements()
+                .clearPackedPlacements()
+                .build();
         deltas.clear();
         for (Member member : table.getMembersList()) {
             members.put(member.getId(), member);
@@ -46,24 +57,41 @@ public final class Layout {
             memberVersions[member.getId()] = table.getVersion();
         }
         table.getPlacementsList().forEach(placements::put);
+        table.getPackedPlacementsList().forEach(placements::putPacked);
         return true;
     }
 
-    /** What a copy at that version lacks. */
+    /** What a copy at that version lacks, unpacked, however much that is. */
     public Table since(long version) {
-        boolean recent = version > 0 && version <= version() && version() - version <= CACHED_DELTAS;
-        return recent ? deltas.computeIfAbsent(version, this::delta) : delta(version);
+        return delta(version, 0, Integer.MAX_VALUE, Integer.MAX_VALUE).build();
     }
 
-    private Table delta(long version) {
-        Table.Builder delta = header.toBuilder().setSince(version);
-        for (int id = 0; id < memberVersions.length; id++) {
+    /** As much of that as one frame can hold. A client finds the other buckets by way of their ancestors. */
+    public Table frameSince(long version) {
+        return delta(version, 0, MOST_PLAIN, MOST_PLAIN).clearNextPage().build();
+    }
+
+    /** One page of what a copy at that version lacks, for {@link TablePages}, with at most so many placements. */
+    public Table page(long version, int page, int most) {
+        Function<Long, Table> make = since ->
+                delta(since, Math.max(0, page), Math.min(FEW, most / 2), most).build();
+        boolean recent = version > 0 && version <= version() && version() - version <= CACHED_DELTAS;
+        return recent && page == 0 ? deltas.computeIfAbsent(version, make) : make.apply(version);
+    }
+
+    /** All of it, as small as every node of the cluster can read it. */
+    public Table whole() {
+        return featureLevel() >= 2 ? delta(0, 0, 0, Integer.MAX_VALUE).build() : since(0);
+    }
+
+    private Table.Builder delta(long version, int page, int plain, int most) {
+        Table.Builder delta = header.toBuilder().setSince(version).setPage(page);
+        for (int id = 0; page == 0 && id < memberVersions.length; id++) {
             if (memberVersions[id] > version) {
                 delta.addMembers(members.get(id));
             }
         }
-        placements.forEachNewerThan(version, delta::addPlacements);
-        return delta.build();
+        return delta.setNextPage(placements.addNewerThan(version, page, plain, most, delta));
     }
 
     /** Whether the group is on that node, or on its way there. */

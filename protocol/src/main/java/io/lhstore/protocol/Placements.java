@@ -1,13 +1,18 @@
 package io.lhstore.protocol;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import io.lhstore.protocol.wire.Placement;
+import io.lhstore.protocol.wire.Table;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 
 /**
  * The table's placements, packed into arrays: about 29 bytes for a bucket with three replicas, where the message takes
@@ -51,6 +56,7 @@ final class Placements {
         return slot >= 0 && slot < slots && pages.get(slot / PAGE).versions[slot % PAGE] != 0;
     }
 
+    /** One that is older than the entry here is ignored: a table from several pages has some from its future. */
     void put(Placement placement) {
         int slot = placement.getGroup() - Groups.ORACLE;
         while (pages.size() <= slot / PAGE) {
@@ -64,6 +70,9 @@ final class Placements {
         newestVersions[slot / PAGE] = Math.max(newestVersions[slot / PAGE], version);
         Page page = pages.get(slot / PAGE);
         int at = slot % PAGE;
+        if (version < page.versions[at]) {
+            return;
+        }
         page.versions[at] = version;
         if (placement.getSplit() || placement.getTargetCount() > 0 || placement.getReplicasCount() != width) {
             unpacked.put(placement.getGroup(), placement);
@@ -112,16 +121,70 @@ final class Placements {
         return Arrays.asList(replicas);
     }
 
-    void forEachNewerThan(long version, Consumer<Placement> action) {
-        for (int number = 0; number < pages.size(); number++) {
-            if (newestVersions[number] > version) {
-                long[] versions = pages.get(number).versions;
-                for (int at = 0; at < PAGE; at++) {
-                    if (versions[at] > version) {
-                        action.accept(get(number * PAGE + at + Groups.ORACLE));
+    /**
+     * Adds the entries that are newer than that version, from a slot on: at most so many, and packed after the first
+     * {@code plain}. Returns the slot of the next, or 0 if there is none.
+     */
+    int addNewerThan(long version, int from, int plain, int most, Table.Builder table) {
+        ByteString.Output bytes = ByteString.newOutput();
+        CodedOutputStream packed = CodedOutputStream.newInstance(bytes);
+        int slot = nextNewerThan(version, from);
+        try {
+            for (int count = 0, last = 0; slot < slots && count < most; count++) {
+                Page page = pages.get(slot / PAGE);
+                int at = slot % PAGE;
+                if (count < plain || page.replicas[at * width] == 0) {
+                    table.addPlacements(get(slot + Groups.ORACLE));
+                } else {
+                    packed.writeUInt32NoTag(slot - last);
+                    packed.writeUInt32NoTag(page.levels[at]);
+                    packed.writeUInt64NoTag(page.configIndexes[at]);
+                    packed.writeUInt64NoTag(page.versions[at]);
+                    for (int i = 0; i < width; i++) {
+                        packed.writeUInt32NoTag(page.replicas[at * width + i]);
                     }
+                    last = slot;
                 }
+                slot = nextNewerThan(version, slot + 1);
             }
+            packed.flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        if (bytes.size() > 0) {
+            table.addPackedPlacements(bytes.toByteString());
+        }
+        return slot < slots ? slot : 0;
+    }
+
+    private int nextNewerThan(long version, int from) {
+        int slot = from;
+        while (slot < slots && pages.get(slot / PAGE).versions[slot % PAGE] <= version) {
+            slot++;
+            while (slot < slots && slot % PAGE == 0 && newestVersions[slot / PAGE] <= version) {
+                slot += PAGE;
+            }
+        }
+        return slot;
+    }
+
+    void putPacked(ByteString bytes) {
+        CodedInputStream packed = bytes.newCodedInput();
+        try {
+            for (int group = Groups.ORACLE; !packed.isAtEnd(); ) {
+                group += packed.readUInt32();
+                Placement.Builder placement = Placement.newBuilder()
+                        .setGroup(group)
+                        .setLevel(packed.readUInt32())
+                        .setConfigIndex(packed.readUInt64())
+                        .setVersion(packed.readUInt64());
+                for (int i = 0; i < width; i++) {
+                    placement.addReplicas(packed.readUInt32());
+                }
+                put(placement.build());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 }

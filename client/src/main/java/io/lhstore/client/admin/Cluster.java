@@ -4,10 +4,12 @@ import io.lhstore.client.UnavailableException;
 import io.lhstore.client.driver.Driver;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.TablePages;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.Table;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -112,21 +114,28 @@ final class Cluster {
 
     /** The node may have stopped since it answered, so another is soon asked, with more time for a large table. */
     private void update(Layout layout, String preferred) {
-        Request request = Request.newBuilder()
-                .setFetchTable(Request.FetchTable.newBuilder().setSince(layout.version()))
-                .build();
+        TablePages pages = new TablePages();
         String address = preferred;
         Patience patience = new Patience(INSPECT_MILLIS, timeoutMillis(), timeoutMillis());
         while (true) {
             try {
-                layout.apply(
+                Request request = Request.newBuilder()
+                        .setFetchTable(Request.FetchTable.newBuilder()
+                                .setSince(layout.version())
+                                .setPage(pages.wanted(layout.version())))
+                        .build();
+                Table table = pages.add(
                         Driver.join(ask(address, request, patience.millis())).getTable());
-                return;
+                if (table != null) {
+                    layout.apply(table);
+                    return;
+                }
             } catch (UnavailableException e) {
                 if (!patience.tryAgain()) {
                     throw e;
                 }
                 address = firstWithTable();
+                pages = new TablePages();
             }
         }
     }

@@ -1,6 +1,8 @@
 package io.lhstore.client.engine;
 
+import io.lhstore.protocol.TablePages;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Table;
 import java.util.function.Consumer;
 
 /**
@@ -15,6 +17,7 @@ final class TableFetcher {
     private final Timers timers;
     private final Router router;
     private final Consumer<Call> starter;
+    private final TablePages pages = new TablePages();
     private boolean fetching;
     private boolean misrouted;
     private long fetchedAt = Long.MIN_VALUE;
@@ -41,14 +44,28 @@ final class TableFetcher {
         }
         fetching = true;
         misrouted = false;
+        fetchPage();
+    }
+
+    private void fetchPage() {
         Request.Builder request = Request.newBuilder()
-                .setFetchTable(Request.FetchTable.newBuilder().setSince(router.tableVersion()));
+                .setFetchTable(Request.FetchTable.newBuilder()
+                        .setSince(router.tableVersion())
+                        .setPage(pages.wanted(router.tableVersion())));
         starter.accept(new Call(
                 request,
                 timers.now() + DEADLINE_MILLIS,
                 response -> {
-                    router.learn(response.getTable());
-                    ended();
+                    int asked = pages.wanted(router.tableVersion());
+                    Table table = pages.add(response.getTable());
+                    if (table != null) {
+                        router.learn(table);
+                    }
+                    if (table == null && pages.wanted(router.tableVersion()) != asked) {
+                        fetchPage();
+                    } else {
+                        ended();
+                    }
                 },
                 failure -> ended()));
     }

@@ -27,7 +27,7 @@ public final class ControlGroup implements Machine {
 
     @Override
     public MessageLite save() {
-        return layout.since(0);
+        return layout.whole();
     }
 
     @Override

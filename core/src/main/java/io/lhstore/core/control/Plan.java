@@ -73,6 +73,10 @@ final class Plan {
         return indexed == Integer.MAX_VALUE;
     }
 
+    int featureLevel() {
+        return layout.featureLevel();
+    }
+
     Parameters parameters() {
         return layout.parameters();
     }

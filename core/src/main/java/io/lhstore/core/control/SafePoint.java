@@ -10,6 +10,8 @@ import java.util.BitSet;
 /** Advances the safe point in two steps: a fence is raised, and becomes safe once the whole hash space is clean at it. */
 final class SafePoint {
     private static final long LONGEST_ROUND_MILLIS = 60_000;
+    /** Each bucket reports each round, and this keeps those reports to a few percent of the controller's core. */
+    private static final int BUCKETS_PER_MILLI = 25;
 
     private final Layout layout;
     private final long shortestRoundMillis;
@@ -32,7 +34,8 @@ final class SafePoint {
     /** A round costs every bucket a log entry, so it is only as frequent as the retention time makes worthwhile. */
     private long roundMillis() {
         long eighth = layout.parameters().getRetentionMillis() / 8;
-        return Math.max(shortestRoundMillis, Math.min(eighth, LONGEST_ROUND_MILLIS));
+        long shortest = Math.max(shortestRoundMillis, layout.buckets() / BUCKETS_PER_MILLI);
+        return Math.max(shortest, Math.min(eighth, LONGEST_ROUND_MILLIS));
     }
 
     void hearCollectable(long timestamp) {

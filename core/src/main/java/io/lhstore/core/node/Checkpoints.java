@@ -80,7 +80,7 @@ final class Checkpoints {
             return;
         }
         Checkpoint.Builder checkpoint = Checkpoint.newBuilder()
-                .setTable(context.layout.since(0))
+                .setTable(context.layout.whole())
                 .setSafePoint(context.safePoint())
                 .setOwner(membership.ownership.owner());
         List<Encoding> saved = replicas.save();

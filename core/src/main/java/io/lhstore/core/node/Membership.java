@@ -23,6 +23,7 @@ import io.lhstore.protocol.wire.Table;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,7 @@ final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
     final Ownership ownership;
+    final TableExchange tables;
     private final Member started;
     private final Seeds seeds;
     private final Founding founding;
@@ -52,6 +54,7 @@ final class Membership {
         this.seeds = new Seeds(seeds, started.getAddress(), context);
         ownership = new Ownership(started.getAddress(), context);
         founding = new Founding(started.getAddress(), context, ownership, this.seeds);
+        tables = new TableExchange(context);
         this.context = context;
         this.replicas = replicas;
         asking = context.every(Setting.REPORT_MILLIS);
@@ -103,14 +106,14 @@ final class Membership {
             seeds.survey(self());
         }
         if (isMember() ? !welcomed : mayJoin(seeds.cluster())) {
-            seeds.askOne(self());
+            seeds.askOne(self(), tables.wantedPage());
         }
         // While a member is missing, the first table may be the last, and no leader be there to invite it.
         if (announcements > 0 || (context.self() == 1 && context.layout.version() == 1)) {
             announcements = Math.max(0, announcements - 1);
             context.layout.members().stream()
                     .filter(member -> member.getId() != context.self() && context.peers.heardAt(member.getId()) == 0)
-                    .forEach(member -> welcome(member.getAddress(), 0));
+                    .forEach(member -> welcome(member.getAddress(), 0, 0));
         }
     }
 
@@ -120,7 +123,7 @@ final class Membership {
                 .filter(member -> member.getState() == Member.State.DOWN)
                 .toList();
         if (!silent.isEmpty()) {
-            seeds.join(silent.get(context.random.nextInt(silent.size())).getAddress(), self());
+            seeds.join(silent.get(context.random.nextInt(silent.size())).getAddress(), self(), 0);
         }
     }
 
@@ -138,7 +141,7 @@ final class Membership {
         } else if (message.hasPledge()) {
             founding.onAnswer(message.getPledge());
         } else if (message.hasJoin() && isMember()) {
-            answerJoin(message.getJoin(), admit);
+            answerJoin(message.getJoin(), message.getTablePage(), admit);
         } else if (message.hasJoin() && frame.getCluster() != 0) {
             onInvitation(frame.getCluster(), message.getJoin());
         }
@@ -183,7 +186,7 @@ final class Membership {
 
     private void onInvitation(long cluster, Member inviter) {
         if (mayJoin(cluster)) {
-            seeds.join(inviter.getAddress(), self());
+            seeds.join(inviter.getAddress(), self(), tables.wantedPage());
         } else if (!warnedOfInvitation && context.now() > Seeds.PATIENCE_MILLIS) {
             warnedOfInvitation = true;
             LOG.warn(
@@ -194,11 +197,11 @@ final class Membership {
         }
     }
 
-    private void answerJoin(Member joiner, Consumer<Member> admit) {
+    private void answerJoin(Member joiner, int tablePage, Consumer<Member> admit) {
         if (joiner.getId() != 0) {
-            welcome(joiner.getAddress(), context.layout.version());
+            welcome(joiner.getAddress(), context.layout.version(), 0);
         } else if (listed(context.layout.members(), joiner.getAddress()) != null) {
-            welcome(joiner.getAddress(), 0);
+            welcome(joiner.getAddress(), 0, tablePage);
         } else {
             admit.accept(joiner);
         }
@@ -206,15 +209,18 @@ final class Membership {
 
     private void onWelcome(int from, Table table) {
         long cluster = table.getParameters().getCluster();
-        Member listed = listed(table.getMembersList(), started.getAddress());
         if (isMember()) {
             if (!welcomed) {
                 seeds.heardForeigner(from);
             }
         } else if (table.getSince() != 0) {
             seeds.heard(cluster);
-        } else if (listed != null && mayJoin(cluster)) {
-            enter(table, listed);
+        } else if (mayJoin(cluster)) {
+            Table whole = tables.receive(table);
+            Member listed = whole == null ? null : listed(whole.getMembersList(), started.getAddress());
+            if (whole != null && listed != null) {
+                enter(whole, listed);
+            }
         }
     }
 
@@ -266,9 +272,10 @@ final class Membership {
                 }
             }
         }
-        table.getPlacementsList().stream()
-                .filter(placement -> placement.getReplicasList().contains(context.self()))
-                .forEach(placement -> replicas.encounter(placement.getGroup()));
+        IntStream.range(Groups.ORACLE, context.layout.bucketLimit())
+                .filter(group -> context.layout.placement(group) != null
+                        && context.layout.replicas(group).contains(context.self()))
+                .forEach(replicas::encounter);
     }
 
     private static @Nullable ByteString initialState(int group, Table table) {
@@ -283,10 +290,12 @@ final class Membership {
         };
     }
 
-    private void welcome(String address, long since) {
+    private void welcome(String address, long since, int page) {
         context.outbox.send(
                 address,
-                PeerMessage.newBuilder().setWelcome(context.layout.since(since)).build());
+                PeerMessage.newBuilder()
+                        .setWelcome(tables.forNode(context.layout, since, page))
+                        .build());
     }
 
     static @Nullable Member listed(Collection<Member> members, String address) {

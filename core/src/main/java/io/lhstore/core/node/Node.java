@@ -250,9 +250,7 @@ public final class Node {
             case INSPECT -> Response.newBuilder().setInfo(inspect(request.getInspect()));
             case INIT -> init(request.getAdmin().getInit());
             case ERRAND -> surroundings.run(request.getAdmin().getErrand());
-            case FETCH_TABLE ->
-                Response.newBuilder()
-                        .setTable(context.layout.since(request.getFetchTable().getSince()));
+            case FETCH_TABLE -> Response.newBuilder().setTable(membership.tables.forClient(request.getFetchTable()));
             case REBUILD -> rebuild(request);
             case FIND_COMMITS ->
                 Response.newBuilder()

@@ -23,6 +23,7 @@ import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.Probe;
 import io.lhstore.protocol.wire.Report;
+import io.lhstore.protocol.wire.Table;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 final class Reporter {
     /** Every fact is repeated once in this many reports, in case one was lost. */
     private static final int ROTATION = 25;
+    /** On a node that leads many groups, the rotation takes longer instead. */
+    private static final int REPEATS_PER_REPORT = 12;
 
     /** After this many reports with no answer from a leader, others are tried. */
     private static final int PATIENCE = 3;
@@ -117,7 +120,7 @@ final class Reporter {
                 .setOldestView(control == null ? 0 : control.oldestView());
         Layout layout = control == null ? context.layout : control.layout();
         if (layout.version() > report.getTableVersion()) {
-            directive.setTable(layout.since(report.getTableVersion()));
+            directive.setTable(membership.tables.forNode(layout, report.getTableVersion(), report.getTablePage()));
         }
         if (report.getMember().getId() == context.self()) {
             onDirective(directive.build());
@@ -139,8 +142,9 @@ final class Reporter {
                 told.clear();
             }
         }
-        if (directive.hasTable()) {
-            membership.follow(directive.getTable());
+        Table table = directive.hasTable() ? membership.tables.receive(directive.getTable()) : null;
+        if (table != null) {
+            membership.follow(table);
         }
     }
 
@@ -169,9 +173,11 @@ final class Reporter {
 
     private Report report() {
         reports++;
+        int rotation = Math.max(ROTATION, told.size() / REPEATS_PER_REPORT) | 1;
         Report.Builder report = Report.newBuilder()
                 .setMember(membership.self())
                 .setTableVersion(context.layout.version())
+                .setTablePage(membership.tables.wantedPage())
                 .setOldestView(router.oldestView())
                 .setDiskFull(context.disk.isFull())
                 .setVitals(probes.report().setDiskStuck(context.disk.isStuck()).setDiskTight(context.disk.isTight()));
@@ -186,7 +192,7 @@ final class Reporter {
                 report.setCollectable(oracle.collectable());
             }
             GroupFact fact = fact(replica, machine);
-            if (isNews(fact) || (reports + fact.getGroup()) % ROTATION == 0) {
+            if (isNews(fact) || (reports + fact.getGroup()) % rotation == 0) {
                 told.put(fact.getGroup(), fact);
                 report.addGroups(fact);
             }

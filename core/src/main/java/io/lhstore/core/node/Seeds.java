@@ -34,9 +34,9 @@ final class Seeds {
         return addresses;
     }
 
-    void askOne(Member self) {
+    void askOne(Member self, int tablePage) {
         if (!addresses.isEmpty()) {
-            join(addresses.get(context.random.nextInt(addresses.size())), self);
+            join(addresses.get(context.random.nextInt(addresses.size())), self, tablePage);
         }
     }
 
@@ -45,7 +45,7 @@ final class Seeds {
         heardAtByCluster.values().removeIf(heardAt -> context.now() - heardAt > PATIENCE_MILLIS);
         for (int i = 0; i < Math.min(ASKED_AT_ONCE, addresses.size()); i++) {
             next = (next + 1) % addresses.size();
-            join(addresses.get(next), self.toBuilder().setId(NO_SUCH_NODE).build());
+            join(addresses.get(next), self.toBuilder().setId(NO_SUCH_NODE).build(), 0);
         }
     }
 
@@ -72,7 +72,9 @@ final class Seeds {
         }
     }
 
-    void join(String address, Member self) {
-        context.outbox.send(address, PeerMessage.newBuilder().setJoin(self).build());
+    void join(String address, Member self, int tablePage) {
+        context.outbox.send(
+                address,
+                PeerMessage.newBuilder().setJoin(self).setTablePage(tablePage).build());
     }
 }

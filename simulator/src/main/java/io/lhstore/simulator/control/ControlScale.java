@@ -110,7 +110,7 @@ public final class ControlScale {
     }
 
     private void tableSize() {
-        ByteString whole = cluster.layout.since(0).toByteString();
+        ByteString whole = cluster.layout.whole().toByteString();
         long before = heapInUse();
         Layout copy = parse(whole);
         long held;

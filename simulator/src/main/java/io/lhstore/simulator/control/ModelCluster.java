@@ -4,6 +4,7 @@ import io.lhstore.core.control.Controller;
 import io.lhstore.core.control.Genesis;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.FeatureLevel;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -83,6 +84,7 @@ final class ModelCluster {
         return Member.newBuilder()
                 .setId(id)
                 .setAddress("host-" + machine + ".example:" + (7400 + (id - 1) % nodesPerMachine))
+                .setFeatureLevel(FeatureLevel.SUPPORTED)
                 .setMachine("host-" + machine + ".example")
                 .setZone("zone-" + machine % zones)
                 .build();
@@ -212,7 +214,8 @@ final class ModelCluster {
         }
         if (!node.deaf && !happens() && node.view < layout.version()) {
             if (node.view > 0) {
-                meter.measure(() -> deltaBytes += layout.since(node.view).getSerializedSize());
+                meter.measure(
+                        () -> deltaBytes += layout.page(node.view, 0, 1 << 17).getSerializedSize());
             }
             node.view = layout.version();
         }

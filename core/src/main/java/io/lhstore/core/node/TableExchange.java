@@ -1,0 +1,44 @@
+package io.lhstore.core.node;
+
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.TablePages;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Table;
+import org.jspecify.annotations.Nullable;
+
+/** The table as it travels: in pages, to those that can read them. */
+final class TableExchange {
+    /** About the least that a packed placement takes. */
+    private static final int PLACEMENT_BYTES = 8;
+
+    private final Context context;
+    private final int pagePlacements;
+    private final TablePages arriving = new TablePages();
+
+    TableExchange(Context context) {
+        this.context = context;
+        pagePlacements = Math.max(1, context.settings.getInt(Setting.BATCH_BYTES) / PLACEMENT_BYTES);
+    }
+
+    Table forNode(Layout source, long since, int page) {
+        return source.featureLevel() >= 2 ? source.page(since, page, pagePlacements) : source.since(since);
+    }
+
+    Table forClient(Request.FetchTable fetch) {
+        return fetch.hasPage()
+                ? context.layout.page(fetch.getSince(), fetch.getPage(), pagePlacements)
+                : context.layout.frameSince(fetch.getSince());
+    }
+
+    int wantedPage() {
+        return arriving.wanted(context.layout.version());
+    }
+
+    /** Null until the last page is here. */
+    @Nullable
+    Table receive(Table page) {
+        return arriving.add(page);
+    }
+}
