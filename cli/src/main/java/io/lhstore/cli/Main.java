@@ -44,6 +44,7 @@ public final class Main {
             TxnCommand.class,
             KeyCommands.Outcome.class,
             StatusCommand.class,
+            ObserversCommand.class,
             TopCommand.class,
             AdminCommands.Locate.class,
             AdminCommands.Locks.class,

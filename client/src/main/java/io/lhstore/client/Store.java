@@ -2,6 +2,7 @@ package io.lhstore.client;
 
 import io.lhstore.client.admin.Admin;
 import io.lhstore.client.driver.BlockingTransaction;
+import io.lhstore.client.driver.ClusterObservers;
 import io.lhstore.client.driver.Lanes;
 import io.lhstore.client.driver.Threads;
 import io.lhstore.client.engine.Engine;
@@ -111,6 +112,11 @@ public final class Store implements AutoCloseable {
     /** Also works once the store is closed. */
     public Statistics statistics() {
         return lanes.statistics();
+    }
+
+    /** Functions that run after keys change. */
+    public Observers observers() {
+        return new ClusterObservers(lanes, executor);
     }
 
     /** Administration, over this store's connections. */

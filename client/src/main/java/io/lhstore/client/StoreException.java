@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 public abstract class StoreException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    StoreException(String message, @Nullable Throwable cause) {
+    protected StoreException(String message, @Nullable Throwable cause) {
         super(message, cause);
     }
 }

@@ -16,6 +16,12 @@ public interface Transaction extends Snapshot {
     void delete(Key key);
 
     /**
+     * Notifies the observer of the key if and when this transaction commits, without writing the key. Any number of
+     * transactions may trigger one key without conflict. The commit is refused if no observer has this name.
+     */
+    void trigger(String observer, Key key);
+
+    /**
      * Makes the writes durable and visible, and ends the transaction whether it succeeds or not. Every error but
      * {@link CommitUnknownException} means that it did not and will not commit.
      *

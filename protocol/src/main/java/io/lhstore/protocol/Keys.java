@@ -60,8 +60,15 @@ public final class Keys {
         return key.substring(HEADER_BYTES + rowLength(key)).toByteArray();
     }
 
-    /** Whether {@link #encode} gives these bytes for some row and column within the limits. */
+    public static boolean columnStartsWith(ByteString key, ByteString prefix) {
+        return key.substring(HEADER_BYTES + rowLength(key)).startsWith(prefix);
+    }
+
+    /** Whether {@link #encode} gives these bytes for some row and column within the limits, or {@link Notices} does. */
     public static boolean isValid(ByteString key) {
+        if (Notices.isInternal(key)) {
+            return Notices.isValid(key);
+        }
         if (key.size() < HEADER_BYTES) {
             return false;
         }

@@ -1,6 +1,7 @@
 package io.lhstore.protocol;
 
 import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.Table;
@@ -116,6 +117,10 @@ public final class Layout {
     /** See {@link FeatureLevel}. */
     public int featureLevel() {
         return FeatureLevel.of(header.getFeatureLevel());
+    }
+
+    public ObserverSet observers() {
+        return header.getObservers();
     }
 
     public long fence() {

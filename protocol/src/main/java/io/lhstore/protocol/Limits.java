@@ -26,5 +26,13 @@ public final class Limits {
     /** How long the oracle remembers an open snapshot. Clients repeat theirs several times in this period. */
     public static final int SNAPSHOT_HOLD_MILLIS = 10_000;
 
+    public static final int OBSERVERS = 64;
+    public static final int OBSERVED_PREFIX_BYTES = 256;
+
+    /** How often a worker names the items that it has in hand, and how often it enlists. */
+    public static final int WORK_RENEWAL_MILLIS = 500;
+
+    public static final int ENLIST_MILLIS = 1000;
+
     private Limits() {}
 }

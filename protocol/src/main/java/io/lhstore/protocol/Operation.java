@@ -18,12 +18,16 @@ public enum Operation {
     ROLLBACK(Target.BUCKET, Stage.FINISH, Access.CLIENT, 1, Validation::keyed),
     CHECK(Target.BUCKET, Stage.OTHER, Access.CLIENT, 1, Validation::keyed),
     RENEW(Target.BUCKET, Stage.OTHER, Access.CLIENT, 1, Validation::keyed),
+    ASK_BACKLOG(Target.BUCKET, Stage.READ, Access.CLIENT, 2, Validation::askBacklog),
 
     TIMESTAMPS(Target.ORACLE, Stage.OTHER, Access.CLIENT, 1, Validation::timestamps),
     ADVANCE_ORACLE(Target.ORACLE, Stage.OTHER, Access.ADMIN, 1, Validation::advanceOracle),
 
     DRAIN(Target.CONTROL, Stage.OTHER, Access.ADMIN, 1, Validation::none),
     UNDRAIN(Target.CONTROL, Stage.OTHER, Access.ADMIN, 1, Validation::none),
+    DEFINE_OBSERVER(Target.CONTROL, Stage.OTHER, Access.ADMIN, 2, Validation::defineObserver),
+    DROP_OBSERVER(Target.CONTROL, Stage.OTHER, Access.ADMIN, 2, Validation::none),
+    ENLIST(Target.CONTROL, Stage.READ, Access.CLIENT, 2, Validation::enlist),
     REMOVE(Target.CONTROL, Stage.OTHER, Access.ADMIN, 1, Validation::none),
 
     CONFIGURE(Target.CONTROL, Stage.OTHER, Access.ADMIN, 2, Validation::configure),
@@ -31,6 +35,7 @@ public enum Operation {
     PING(Target.NODE, Stage.FINISH, Access.CLIENT, 1, Validation::none),
     FETCH_TABLE(Target.NODE, Stage.OTHER, Access.CLIENT, 1, Validation::none),
     INSPECT(Target.NODE, Stage.OTHER, Access.CLIENT, 1, Validation::none),
+    TAKE_WORK(Target.NODE, Stage.OTHER, Access.CLIENT, 2, Validation::takeWork),
     INIT(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::none),
     ERRAND(Target.NODE, Stage.OTHER, Access.ADMIN, 2, Validation::none),
     // At level 1, since a cluster that has lost a majority can't finish an upgrade.
@@ -103,6 +108,9 @@ public enum Operation {
             case TIMESTAMPS -> TIMESTAMPS;
             case FETCH_TABLE -> FETCH_TABLE;
             case INSPECT -> INSPECT;
+            case TAKE_WORK -> TAKE_WORK;
+            case ENLIST -> ENLIST;
+            case ASK_BACKLOG -> ASK_BACKLOG;
             case LOAD -> UNKNOWN;
             case ADMIN -> of(request.getAdmin());
             case OPERATION_NOT_SET -> request.getUnknownFields().isEmpty() ? PING : UNKNOWN;
@@ -117,6 +125,8 @@ public enum Operation {
             case REMOVE -> REMOVE;
             case CONFIGURE -> CONFIGURE;
             case TRUST -> TRUST;
+            case DEFINE_OBSERVER -> DEFINE_OBSERVER;
+            case DROP_OBSERVER -> DROP_OBSERVER;
             case REBUILD -> REBUILD;
             case FIND_COMMITS -> FIND_COMMITS;
             case ADVANCE_ORACLE -> ADVANCE_ORACLE;

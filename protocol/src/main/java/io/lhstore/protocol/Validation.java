@@ -1,6 +1,7 @@
 package io.lhstore.protocol;
 
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.Rebuild;
 import io.lhstore.protocol.wire.RequestOrBuilder;
 import java.time.Duration;
@@ -86,8 +87,40 @@ final class Validation {
                 && group.getGroup() < 1 << level;
     }
 
+    static @Nullable String askBacklog(RequestOrBuilder request) {
+        if (request.getAskBacklog().getList()) {
+            return scan(request);
+        }
+        return request.getKey().size() >= Keys.POSITION_BYTES && isRouted(request) ? null : MALFORMED_KEY;
+    }
+
+    static @Nullable String defineObserver(RequestOrBuilder request) {
+        ObserverDefinition observer = request.getAdmin().getDefineObserver();
+        return observer.getColumnPrefix().size() > Limits.OBSERVED_PREFIX_BYTES
+                ? "the prefix is over " + Limits.OBSERVED_PREFIX_BYTES + " bytes"
+                : observerName(observer.getName());
+    }
+
+    static @Nullable String enlist(RequestOrBuilder request) {
+        return observerName(request.getEnlist().getObserver());
+    }
+
+    static @Nullable String takeWork(RequestOrBuilder request) {
+        return request.getTakeWork().getLimit() < 0
+                ? "the limit is out of range"
+                : observerName(request.getTakeWork().getObserver());
+    }
+
+    private static @Nullable String observerName(String name) {
+        return Notices.isName(name) ? null : "not an observer's name";
+    }
+
+    private static boolean isRouted(RequestOrBuilder request) {
+        return request.getBucket() >= 0 && request.getForwards() >= 0;
+    }
+
     private static @Nullable String header(RequestOrBuilder request) {
-        return isTimestamp(request.getTimestamp()) && request.getBucket() >= 0 && request.getForwards() >= 0
+        return isTimestamp(request.getTimestamp()) && isRouted(request)
                 ? null
                 : "the timestamp, bucket or forward count is out of range";
     }

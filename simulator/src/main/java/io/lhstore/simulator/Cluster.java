@@ -3,6 +3,7 @@ package io.lhstore.simulator;
 import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 
+import io.lhstore.core.io.RowChange;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.FeatureLevel;
 import io.lhstore.protocol.Layout;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The machines of one run, as an operator sees them. */
@@ -43,6 +45,7 @@ final class Cluster {
     private final int zones;
     private final Durability durability = new Durability();
     private final List<Host> spared = new ArrayList<>();
+    private Consumer<RowChange> rowWitness = change -> {};
 
     Cluster(World world, Settings settings, Supplier<Hardware> hardware, int nodesPerMachine, int zones) {
         this.world = world;
@@ -72,9 +75,14 @@ final class Cluster {
                 .build();
         Host host = new Host(world, wires, self, this::seeds, settings, hardware.get());
         hosts.add(host);
+        host.setRowWitness(change -> rowWitness.accept(change));
         host.setWitness(batch -> durability.synced(host.port(), batch));
         host.start();
         return host;
+    }
+
+    void watchRows(Consumer<RowChange> witness) {
+        rowWitness = witness;
     }
 
     /** The operator keeps the list to join current. */

@@ -19,6 +19,7 @@ import io.lhstore.simulator.world.Wires.Weather;
 import io.lhstore.simulator.world.World;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
     /** How long a healed cluster may take over each thing that is demanded of it. */
     static final long PATIENCE = 60 * SECOND;
+
+    private static final double OBSERVED_SHARE = 0.3;
+
+    /** The large scenario is about the file, and takes long enough. */
+    private static final int MOST_OBSERVED_NODES = 50;
 
     /** Two runs of a seed have the same digest. */
     public record Result(long seed, @Nullable Throwable failure, long digest, Map<String, Long> counts) {}
@@ -89,6 +95,11 @@ public final class Simulation {
         }
         cluster.wires.tap((from, to, frame) -> watchImpairments(frame));
         workload.start();
+        Optional<Observing> observing =
+                dice.chance(OBSERVED_SHARE) && scenario.nodes().size() < MOST_OBSERVED_NODES
+                        ? Optional.of(new Observing(cluster, scenario))
+                        : Optional.empty();
+        observing.ifPresent(Observing::start);
         nemesis.start();
         Operator operator = new Operator(cluster, scenario);
         operator.start();
@@ -109,13 +120,16 @@ public final class Simulation {
             cluster.hosts().forEach(Host::retire);
             return;
         }
+        observing.ifPresent(Observing::awaitIdle);
         // Before the audit, which would resolve the locks that it met.
         awaitRest();
         workload.audit();
         world.await(PATIENCE, workload::unfinished);
+        observing.ifPresent(Observing::awaitIdle);
         awaitRest();
         workload.check();
 
+        observing.ifPresent(Observing::check);
         world.count("reads checked", workload.readsChecked());
         world.count("buckets at the end", cluster.layout.buckets());
         cluster.hosts().forEach(Host::retire);

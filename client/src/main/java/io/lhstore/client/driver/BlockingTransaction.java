@@ -12,6 +12,7 @@ import io.lhstore.client.engine.CommitStage;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.ScanFilters;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -132,7 +133,7 @@ public final class BlockingTransaction implements Transaction {
                 Scan.all().after(Key.of(row, afterColumn)).from());
     }
 
-    private Stream<Entry> list(ByteString prefix, ByteString after) {
+    Stream<Entry> list(ByteString prefix, ByteString after) {
         ByteString from = Keys.ORDER.compare(after, prefix) > 0 ? after : prefix;
         Pager.Pages pages = (same, next, limit) -> driver.submit(engine -> txn.scan(prefix, next, limit));
         return stream(
@@ -184,6 +185,12 @@ public final class BlockingTransaction implements Transaction {
     public void delete(Key key) {
         checkOpen();
         writes.delete(key.encoded());
+    }
+
+    @Override
+    public void trigger(String observer, Key key) {
+        checkOpen();
+        writes.delete(Notices.trigger(ClusterObservers.checked(observer), key.encoded(), timestamp()));
     }
 
     @Override

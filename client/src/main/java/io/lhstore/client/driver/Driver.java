@@ -69,7 +69,7 @@ public final class Driver {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
-    private <T> CompletableFuture<T> submitAnyway(Function<Engine, CompletableFuture<T>> call) {
+    <T> CompletableFuture<T> submitAnyway(Function<Engine, CompletableFuture<T>> call) {
         CompletableFuture<T> result = new CompletableFuture<>();
         post(engine -> {
             try {

@@ -82,6 +82,10 @@ final class Calls {
         return router.cluster.id();
     }
 
+    boolean isClosed() {
+        return closed != null;
+    }
+
     int pending() {
         return pending.size();
     }
@@ -152,7 +156,7 @@ final class Calls {
     private void answer(Call call, Peer peer, int node, Response response) {
         switch (response.getCode()) {
             case PREVIEW -> call.answered.accept(response);
-            case OK, CONFLICT, ROLLED_BACK, UNDECIDED, TOO_OLD -> {
+            case OK, CONFLICT, ROLLED_BACK, UNDECIDED, TOO_OLD, NOT_PENDING -> {
                 cancel(call);
                 backoff.answered();
                 call.answered.accept(response);

@@ -6,6 +6,7 @@ import io.lhstore.client.RefusedException;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.Statistics;
 import io.lhstore.client.StoreException;
+import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -185,6 +186,9 @@ public final class Engine {
     /** The error for a final answer that the caller has no use for. */
     public static StoreException failure(Response response) {
         String detail = response.getDetail();
+        if (response.getCode() == Response.Code.NOT_PENDING) {
+            return new NotPendingException();
+        }
         if (response.getCode() == Response.Code.TOO_OLD) {
             return new SnapshotTooOldException(
                     detail.isEmpty() ? "too old: its versions have been cleaned up" : detail);
@@ -202,6 +206,15 @@ public final class Engine {
         call.addressee = addressee;
         calls.start(call);
         return answer;
+    }
+
+    /** The table as far as this client has fetched it. */
+    Layout layout() {
+        return router.layout();
+    }
+
+    Peer peer(String address) {
+        return peers.at(address);
     }
 
     long deadline() {

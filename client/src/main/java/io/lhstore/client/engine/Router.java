@@ -64,6 +64,10 @@ final class Router {
         return featureLevel;
     }
 
+    Layout layout() {
+        return layout;
+    }
+
     long tableVersion() {
         return layout.version();
     }

@@ -32,6 +32,8 @@ public final class Bucket implements Machine {
     private final BiFunction<Bucket, Tenure, Service> services;
     private final Long2ObjectMap<Command> locks = new Long2ObjectOpenHashMap<>();
     private final List<LogPoint> splits;
+    private final Pending pending;
+    private final BucketListener listener;
     private int level;
     private final long doubt;
     private long fence;
@@ -50,6 +52,8 @@ public final class Bucket implements Machine {
         newest = image.getNewest();
         leaseSpan = image.getLeaseSpan();
         splits = new ArrayList<>(image.getSplitsList());
+        pending = new Pending(image.getPending(), range().first(), rows::change);
+        listener = pending;
         image.getLocksList().forEach(this::lock);
     }
 
@@ -78,6 +82,10 @@ public final class Bucket implements Machine {
 
     public @Nullable Command findLock(long lockNumber) {
         return locks.get(lockNumber);
+    }
+
+    public Pending pending() {
+        return pending;
     }
 
     public long lockBytes() {
@@ -123,20 +131,24 @@ public final class Bucket implements Machine {
 
     @Override
     public MessageLite save() {
-        return image().addAllLocks(locks.values()).addAllSplits(splits).build();
+        return image().addAllLocks(locks.values())
+                .addAllSplits(splits)
+                .setPending(pending.save())
+                .build();
     }
 
     @Override
     public void apply(ByteString entry, Replica replica) {
         for (Command command : Messages.parse(Commands.parser(), entry).getCommandsList()) {
-            switch (command.getKind()) {
-                case LOCK -> lock(command);
-                case COMMIT -> commit(command);
-                case ROLLBACK -> rollBack(command);
-                case FENCE -> fence = Math.max(fence, command.getStart());
-                case LEASE -> leaseSpan = command.getStart();
-                case SPLIT -> split(replica);
-                case UNRECOGNIZED -> throw new IllegalStateException("a command from a newer version");
+            switch (BucketCommand.decode(command)) {
+                case BucketCommand.Lock lock -> lock(lock.lock());
+                case BucketCommand.Commit commit -> commit(commit);
+                case BucketCommand.Rollback rollback -> rollBack(rollback);
+                case BucketCommand.RaiseFence raise -> fence = Math.max(fence, raise.fence());
+                case BucketCommand.SetLeaseSpan lease -> leaseSpan = lease.span();
+                case BucketCommand.Split _ -> split(replica);
+                case BucketCommand.Observe observe -> pending.define(observe.observers());
+                case BucketCommand.Spill spill -> pending.spill(spill.notices());
             }
         }
     }
@@ -145,7 +157,11 @@ public final class Bucket implements Machine {
         if (locks.put(lock.getLock(), lock) != null) {
             throw new IllegalStateException("two locks of bucket " + number + " have one number");
         }
+        if (!range().contains(Keys.position(lock.getKey()))) {
+            throw new IllegalStateException("bucket " + number + " was given a lock outside its range");
+        }
         lockBytes += bytesOf(lock);
+        listener.locked(lock.getKey());
     }
 
     private Command unlock(long lockNumber) {
@@ -154,22 +170,27 @@ public final class Bucket implements Machine {
             throw new IllegalStateException("bucket " + number + " has no lock " + lockNumber);
         }
         lockBytes -= bytesOf(lock);
+        listener.unlocked(lock.getKey());
         return lock;
     }
 
-    private void commit(Command commit) {
-        Command lock = unlock(commit.getLock());
-        newest = Math.max(newest, commit.getCommit());
+    private void commit(BucketCommand.Commit commit) {
+        Command lock = unlock(commit.lock());
+        if (commit.commit() <= lock.getStart()) {
+            throw new IllegalStateException("a transaction in bucket " + number + " commits before its start");
+        }
+        newest = Math.max(newest, commit.commit());
         rows.change(new RowChange.Version(
-                lock.getKey(), lock.getStart(), commit.getCommit(), lock.hasValue() ? lock.getValue() : null));
+                lock.getKey(), lock.getStart(), commit.commit(), lock.hasValue() ? lock.getValue() : null));
+        listener.committed(lock.getKey(), lock.getStart(), commit.commit());
     }
 
-    private void rollBack(Command rollback) {
-        if (rollback.getLock() != 0) {
-            unlock(rollback.getLock());
+    private void rollBack(BucketCommand.Rollback rollback) {
+        if (rollback.lock() != 0 && unlock(rollback.lock()).getStart() != rollback.start()) {
+            throw new IllegalStateException("a rollback in bucket " + number + " took another transaction's lock");
         }
-        newest = Math.max(newest, rollback.getStart());
-        rows.change(new RowChange.RollbackMarker(rollback.getKey(), rollback.getStart()));
+        newest = Math.max(newest, rollback.start());
+        rows.change(new RowChange.RollbackMarker(rollback.key(), rollback.start()));
     }
 
     private void split(Replica replica) {
@@ -184,7 +205,8 @@ public final class Bucket implements Machine {
                 .filter(lock -> !kept.contains(Keys.position(lock.getKey())))
                 .toList();
         moved.forEach(lock -> unlock(lock.getLock()));
-        Bucket child = new Bucket(childNumber, image().addAllLocks(moved).build(), rows, services);
+        BucketState.Builder inherited = image().setPending(pending.splitOff(kept));
+        Bucket child = new Bucket(childNumber, inherited.addAllLocks(moved).build(), rows, services);
         replica.fork(childNumber, child);
     }
 

@@ -7,6 +7,7 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.wire.Holdup;
 import io.lhstore.protocol.wire.Report;
+import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Table;
 import java.util.List;
 
@@ -16,6 +17,7 @@ public final class ControlService implements Service {
     private final Tenure tenure;
     private final Context context;
     private final Controller controller;
+    private final Crews crews;
     private final long id;
     private boolean changing;
 
@@ -24,6 +26,7 @@ public final class ControlService implements Service {
         this.tenure = tenure;
         context = tenure.context();
         controller = new Controller(layout, context.settings, context.random, context.now());
+        crews = new Crews(context.now());
         id = context.random.nextLong() | 1;
     }
 
@@ -55,6 +58,10 @@ public final class ControlService implements Service {
 
     @Override
     public void serve(Call call) {
+        if (call.request().hasEnlist()) {
+            call.reply(Response.newBuilder().setCrew(crews.enlist(call.request().getEnlist(), context.now())));
+            return;
+        }
         call.reply(controller.onAdmin(call.request().getAdmin()));
     }
 

@@ -41,6 +41,7 @@ public final class Controller {
     private final Balancer balancer;
     private final LeaderBalancer leaderBalancer;
     private final Retirement retirement;
+    private final ObserverCatalog catalog;
     private final BulkLoadDetector bulkLoad = new BulkLoadDetector();
 
     private final Holdups holdups;
@@ -70,6 +71,7 @@ public final class Controller {
         double tolerance = settings.get(Setting.BALANCE_PERCENT) / 100.0;
         balancer = new Balancer(plan, ring, placer, splitter, tolerance);
         leaderBalancer = new LeaderBalancer(plan, ring, placer, splitter, tolerance);
+        catalog = new ObserverCatalog(layout);
         retirement = new Retirement(plan, roster);
         slowNodes = new SlowNodes(roster, ring, settings);
         reconfiguration = new Reconfiguration(layout.parameters());
@@ -118,7 +120,12 @@ public final class Controller {
             reconfiguration.change(request.getConfigure(), now);
             return Response.newBuilder();
         }
-        String objection = retirement.grant(request);
+        if (request.hasDropObserver()) {
+            catalog.drop(request.getDropObserver());
+            return Response.newBuilder();
+        }
+        String objection =
+                request.hasDefineObserver() ? catalog.define(request.getDefineObserver()) : retirement.grant(request);
         return objection == null
                 ? Response.newBuilder()
                 : Response.newBuilder().setCode(Response.Code.INVALID).setDetail(objection);
@@ -180,6 +187,7 @@ public final class Controller {
                 && plan.changes().isEmpty()
                 && reconfiguration.parameters().equals(layout.parameters())
                 && featureLevel == layout.featureLevel()
+                && catalog.observers().equals(layout.observers())
                 && safePoint.fence() == layout.fence()
                 && safePoint.safe() == layout.safePoint()) {
             return null;
@@ -189,6 +197,7 @@ public final class Controller {
                 .setVersion(layout.version() + 1)
                 .setBuckets(plan.image())
                 .setFeatureLevel(featureLevel)
+                .setObservers(catalog.observers())
                 .setFence(safePoint.fence())
                 .setSafePoint(safePoint.safe())
                 .setParameters(reconfiguration.parameters())

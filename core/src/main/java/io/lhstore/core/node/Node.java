@@ -5,6 +5,7 @@ import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.control.ControlGroup;
 import io.lhstore.core.io.Environment;
 import io.lhstore.core.io.ProcessView;
+import io.lhstore.core.observe.Dispatcher;
 import io.lhstore.core.oracle.Oracle;
 import io.lhstore.core.oracle.OracleWatch;
 import io.lhstore.core.replica.Machine;
@@ -40,6 +41,7 @@ public final class Node {
     private final Context context;
     private final OracleWatch oracleWatch;
     private final BucketServices bucketServices;
+    private final Dispatcher dispatcher;
     private final Replicas replicas;
     private final Admission admission;
     private final Router router;
@@ -64,7 +66,8 @@ public final class Node {
     public Node(Member self, List<String> seeds, Settings settings, Environment environment) {
         context = new Context(settings, environment);
         oracleWatch = new OracleWatch(context);
-        bucketServices = new BucketServices(context, oracleWatch);
+        dispatcher = new Dispatcher(context);
+        bucketServices = new BucketServices(context, oracleWatch, dispatcher);
         replicas = new Replicas(context, this::load);
         admission = new Admission(context);
         compatibility = new Compatibility(context, self);
@@ -141,6 +144,7 @@ public final class Node {
             replicas.tick();
             oracleWatch.tick();
             router.tick();
+            dispatcher.tick();
             reporter.tick();
             upkeep.tick();
             context.rows.writeSoon();
@@ -160,6 +164,7 @@ public final class Node {
             lockMemory.review();
         }
         checkpoints.syncLog();
+        dispatcher.flush();
         context.outbox.flush(this::sign);
     }
 
@@ -226,7 +231,9 @@ public final class Node {
         Response.Builder response = foreign
                 ? refusal(Code.WRONG_CLUSTER, "this node belongs to another cluster")
                 : answerForThisNode(request);
-        if (response == null) {
+        if (response == null && request.hasTakeWork()) {
+            dispatcher.serve(connection, request);
+        } else if (response == null) {
             if (request.getTimestamps().getOldestOpen() > 0) {
                 activities.noteSnapshot(connection, request.getTimestamps().getOldestOpen());
             }

@@ -47,6 +47,13 @@ public enum Counter {
     /** Entries read back from the disk for replicas that lag. */
     TAIL_ENTRIES_READ,
     REPLICAS_DISCARDED,
+    /** Notifications handed to workers. */
+    OBSERVER_TICKETS,
+    OBSERVER_TICKETS_EXPIRED,
+    OBSERVER_FAILURES,
+    /** Runs that were stopped at their lock because another had done the work. */
+    OBSERVER_RUNS_REFUSED,
+    NOTIFICATIONS_SPILLED,
     LOG_SYNCS,
     LOG_BYTES,
     CHECKPOINTS,

@@ -41,6 +41,8 @@ public enum Setting {
     BACKLOG_BYTES(128L << 20),
     /** Beyond this many bytes held by locks, prewrites are refused. Above the size of one transaction. */
     LOCK_BYTES(512L << 20),
+    /** Pending notifications beyond this much memory wait on the disk. */
+    NOTIFICATION_BYTES(256L << 20),
     /** With less free space, prewrites and snapshots are refused, so that commits and clean-up can go on. */
     DISK_RESERVE_BYTES(1L << 30),
     /** The size of the table of recent writes that answers conflict checks, and that of reads. A power of two. */

@@ -1,13 +1,15 @@
 package io.lhstore.core.txn;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.bucket.BucketCommand;
+import io.lhstore.core.observe.BucketJobs;
 import io.lhstore.core.replica.Service;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response.Code;
@@ -20,6 +22,8 @@ public final class BucketService implements Service {
     private final Context context;
     private final Cells cells;
     private final Lease lease;
+    private final ReadMarks marks;
+    private final BucketJobs jobs;
     private final Gets gets;
     private final Scans scans;
     private final Prewrites prewrites;
@@ -32,10 +36,11 @@ public final class BucketService implements Service {
         context = tenure.context();
         cells = new Cells(bucket, tenure, shared.writes);
         lease = new Lease(bucket, tenure, cells.proposals, shared.oracle);
-        ReadMarks marks = new ReadMarks(shared.reads, lease);
+        marks = new ReadMarks(shared.reads, lease);
+        jobs = new BucketJobs(bucket, tenure, shared.dispatcher, command -> cells.proposals.add(command, null));
         gets = new Gets(tenure, cells, lease, marks);
         scans = new Scans(tenure, cells, lease, marks, shared.bulk, bucket.range());
-        prewrites = new Prewrites(tenure, cells, lease, marks);
+        prewrites = new Prewrites(tenure, cells, lease, marks, jobs);
         primaries = new Primaries(tenure, cells);
         resolver = new Resolver(tenure, cells);
         sweep = context.every(Setting.LOCK_PATIENCE_MILLIS);
@@ -60,6 +65,10 @@ public final class BucketService implements Service {
             }
             case ROLLBACK -> rollBack(call);
             case CHECK -> primaries.serve(call);
+            case ASK_BACKLOG -> {
+                marks.scan(ByteString.EMPTY, request.getTimestamp());
+                jobs.serveBacklog(call);
+            }
             case RENEW -> primaries.renew(call);
             case TURN -> cells.turns.serve(cells.obtain(request.getKey()), call);
             default -> throw new IllegalArgumentException("not for a bucket: " + request.getOperationCase());
@@ -71,6 +80,7 @@ public final class BucketService implements Service {
         cells.turns.tick();
         if (sweep.isDue()) {
             resolver.sweep();
+            jobs.tick();
             primaries.forgetSilentOwners();
             cells.raiseFence(context.layout.fence());
         }
@@ -95,7 +105,7 @@ public final class BucketService implements Service {
     public void split() {
         // First, so that the child inherits no lease.
         surrender();
-        cells.proposals.add(Command.newBuilder().setKind(Command.Kind.SPLIT).build(), null);
+        cells.proposals.add(new BucketCommand.Split(), null);
     }
 
     public Stream<NodeInfo.Lock> locks() {

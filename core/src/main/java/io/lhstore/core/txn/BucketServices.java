@@ -1,6 +1,7 @@
 package io.lhstore.core.txn;
 
 import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.observe.Dispatcher;
 import io.lhstore.core.oracle.OracleWatch;
 import io.lhstore.core.replica.Service;
 import io.lhstore.core.replica.Tenure;
@@ -16,9 +17,11 @@ public final class BucketServices {
     final KeyBounds reads;
 
     final OracleWatch oracle;
+    final Dispatcher dispatcher;
     final BulkQueue bulk;
 
-    public BucketServices(Context context, OracleWatch oracle) {
+    public BucketServices(Context context, OracleWatch oracle, Dispatcher dispatcher) {
+        this.dispatcher = dispatcher;
         int slots = context.settings.getInt(Setting.RECENT_WRITE_SLOTS);
         writes = new KeyBounds(slots);
         reads = new KeyBounds(slots);

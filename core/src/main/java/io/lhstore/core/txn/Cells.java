@@ -2,6 +2,7 @@ package io.lhstore.core.txn;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.bucket.BucketCommand;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
@@ -93,12 +94,7 @@ final class Cells {
     void raiseFence(long timestamp) {
         if (timestamp > fence) {
             fence = timestamp;
-            proposals.add(
-                    Command.newBuilder()
-                            .setKind(Command.Kind.FENCE)
-                            .setStart(fence)
-                            .build(),
-                    null);
+            proposals.add(new BucketCommand.RaiseFence(fence), null);
         }
     }
 
@@ -130,7 +126,7 @@ final class Cells {
         Command lock = command.setLock(++lastLockNumber).build();
         cell.lock = lock;
         cell.lockedAt = context.now();
-        cell.lockBatch = proposals.add(lock, cell);
+        cell.lockBatch = proposals.add(new BucketCommand.Lock(lock), cell);
         return cell.lockBatch;
     }
 
@@ -147,17 +143,18 @@ final class Cells {
     /** With {@code deciding}, this is the primary, and nobody may rely on the commit until it is applied. */
     Batch commit(Cell cell, long commit, boolean deciding) {
         Command lock = Objects.requireNonNull(cell.lock);
-        Command.Builder command =
-                Command.newBuilder().setKind(Command.Kind.COMMIT).setCommit(commit);
+        if (bucket.pending().concerns(cell.key)) {
+            // A worker waits for the notification that applying it will make.
+            proposals.hurry();
+        }
+        BucketCommand command = new BucketCommand.Commit(lock.getLock(), commit);
         return conclude(cell, command, lock.getStart(), commit, lock.hasValue() ? lock.getValue() : null, deciding);
     }
 
     /** Leaves a marker, lock or no lock, so that a late prewrite is refused. */
     Batch rollBack(Cell cell, long start, boolean deciding) {
-        Command.Builder command = Command.newBuilder()
-                .setKind(Command.Kind.ROLLBACK)
-                .setKey(cell.key)
-                .setStart(start);
+        long lock = cell.isLockedBy(start) ? cell.lockNumber() : 0;
+        BucketCommand command = new BucketCommand.Rollback(cell.key, start, lock);
         return conclude(cell, command, start, 0, null, deciding);
     }
 
@@ -170,11 +167,8 @@ final class Cells {
     }
 
     private Batch conclude(
-            Cell cell, Command.Builder command, long start, long commit, @Nullable ByteString value, boolean deciding) {
-        if (cell.isLockedBy(start)) {
-            command.setLock(Objects.requireNonNull(cell.lock).getLock());
-        }
-        Batch batch = proposals.add(command.build(), cell);
+            Cell cell, BucketCommand command, long start, long commit, @Nullable ByteString value, boolean deciding) {
+        Batch batch = proposals.add(command, cell);
         cell.outcomes = new Cell.Outcome(start, commit, value, batch, cell.outcomes);
         recentWrites.record(cell.key, Math.max(start, commit));
         if (deciding) {

@@ -1,6 +1,7 @@
 package io.lhstore.core.txn;
 
 import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.bucket.BucketCommand;
 import io.lhstore.core.oracle.OracleWatch;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
@@ -8,7 +9,6 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Timestamps;
-import io.lhstore.protocol.wire.Command;
 
 /**
  * One tenure's right to answer reads without a confirmation round. It is measured in timestamps, so it needs no clock.
@@ -134,11 +134,6 @@ final class Lease {
 
     private void propose(long newSpan) {
         proposedSpan = newSpan;
-        proposals.add(
-                Command.newBuilder()
-                        .setKind(Command.Kind.LEASE)
-                        .setStart(newSpan)
-                        .build(),
-                null);
+        proposals.add(new BucketCommand.SetLeaseSpan(newSpan), null);
     }
 }

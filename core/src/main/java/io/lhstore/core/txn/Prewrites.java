@@ -1,5 +1,6 @@
 package io.lhstore.core.txn;
 
+import io.lhstore.core.observe.BucketJobs;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
@@ -17,13 +18,15 @@ final class Prewrites {
     private final Cells cells;
     private final Lease lease;
     private final ReadMarks marks;
+    private final BucketJobs jobs;
     private final long unappliedLimit;
 
-    Prewrites(Tenure tenure, Cells cells, Lease lease, ReadMarks marks) {
+    Prewrites(Tenure tenure, Cells cells, Lease lease, ReadMarks marks, BucketJobs jobs) {
         this.tenure = tenure;
         this.cells = cells;
         this.lease = lease;
         this.marks = marks;
+        this.jobs = jobs;
         context = tenure.context();
         unappliedLimit = context.settings.get(Setting.BACKLOG_BYTES) / 2;
     }
@@ -89,7 +92,7 @@ final class Prewrites {
                     attempt(call, cell, true);
                 }
             });
-        } else {
+        } else if (!jobs.refuses(call)) {
             acknowledge(call, cells.lock(cell, lockFor(request)));
         }
     }

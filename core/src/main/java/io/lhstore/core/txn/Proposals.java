@@ -1,5 +1,6 @@
 package io.lhstore.core.txn;
 
+import io.lhstore.core.bucket.BucketCommand;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.settings.Setting;
@@ -21,6 +22,7 @@ final class Proposals {
     private final Consumer<Cell> onWritten;
     private final long batchBytes;
     private @Nullable Batch open;
+    private boolean hurried;
     private long unappliedBytes;
     private long opened;
     private long written;
@@ -32,7 +34,8 @@ final class Proposals {
         batchBytes = tenure.context().settings.get(Setting.BATCH_BYTES);
     }
 
-    Batch add(Command command, @Nullable Cell cell) {
+    Batch add(BucketCommand decided, @Nullable Cell cell) {
+        Command command = decided.encode();
         if (open != null && open.bytes >= batchBytes) {
             flush(true);
         }
@@ -47,6 +50,12 @@ final class Proposals {
             cell.lastBatch = open;
         }
         return open;
+    }
+
+    /** Has the open batch proposed in this pass of the loop, although no call waits for it. */
+    void hurry() {
+        hurried = true;
+        tenure.wake();
     }
 
     void afterApplied(Batch batch, Call call, Runnable action) {
@@ -81,7 +90,8 @@ final class Proposals {
 
     void flush(boolean all) {
         Batch batch = open;
-        if (batch != null && (all || !batch.untilApplied.isEmpty())) {
+        if (batch != null && (all || hurried || !batch.untilApplied.isEmpty())) {
+            hurried = false;
             open = null;
             tenure.propose(batch.commands.build().toByteString(), () -> applied(batch));
             // Cells keep their last batch, and must not keep its values or each other.

@@ -9,6 +9,7 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.ScanFilters;
 import io.lhstore.protocol.wire.KeyGap;
@@ -108,7 +109,13 @@ public final class Scans {
     private static boolean isWithin(Request scan, ByteString key) {
         return key.startsWith(scan.getScan().getPrefix())
                 && Keys.ORDER.compare(key, scan.getKey()) >= 0
-                && ScanFilters.accepts(scan.getScan().getFilter(), key);
+                && shows(scan.getScan(), key);
+    }
+
+    private static boolean shows(Request.Scan scan, ByteString key) {
+        return Notices.isInternal(key)
+                ? Notices.isInternal(scan.getPrefix())
+                : ScanFilters.accepts(scan.getFilter(), key);
     }
 
     private void read(Call call, Set<ByteString> undecided) {
@@ -145,7 +152,7 @@ public final class Scans {
         Rows.Page page = rows.scan(request.getKey(), scan.getPrefix(), last, request.getTimestamp(), limit, bytes);
         Response.Builder response = Response.newBuilder();
         for (Version version : page.versions()) {
-            if (ScanFilters.accepts(filter, version.key()) && !undecided.contains(version.key())) {
+            if (shows(scan, version.key()) && !undecided.contains(version.key())) {
                 response.addEntries(Response.Entry.newBuilder()
                         .setKey(version.key())
                         .setValue(Objects.requireNonNull(version.value())));

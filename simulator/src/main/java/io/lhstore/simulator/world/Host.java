@@ -3,6 +3,7 @@ package io.lhstore.simulator.world;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Environment;
 import io.lhstore.core.io.Network;
+import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.node.MisconfiguredException;
 import io.lhstore.core.node.Node;
@@ -41,6 +42,7 @@ public final class Host implements Wires.Endpoint {
     private final Clock clock;
     private Disk disk = Disk.empty();
     private Consumer<LogBatch> witness = batch -> {};
+    private Consumer<RowChange> rowWitness = change -> {};
     private boolean damageExpected;
     private boolean wanted;
     private boolean destroyed;
@@ -62,6 +64,11 @@ public final class Host implements Wires.Endpoint {
     /** It is told of each log batch that reaches any disk of this machine. */
     public void setWitness(Consumer<LogBatch> witness) {
         this.witness = witness;
+    }
+
+    /** It is told of each change to the rows of any disk of this machine. */
+    public void setRowWitness(Consumer<RowChange> witness) {
+        rowWitness = witness;
     }
 
     /** Does nothing if the node is running, or the machine was destroyed. */
@@ -280,6 +287,7 @@ public final class Host implements Wires.Endpoint {
 
         Boot() {
             disk.log().setWitness(batch -> witness.accept(batch));
+            disk.rows().setWitness(change -> rowWitness.accept(change));
             node = new Node(
                     self,
                     seeds.get(),

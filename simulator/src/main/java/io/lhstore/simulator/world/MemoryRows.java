@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ public final class MemoryRows implements Rows {
     private final NavigableMap<ByteString, KeyHistory> keys = new TreeMap<>(Keys.ORDER);
     private final List<Undo> unflushed = new ArrayList<>();
     private ByteString checkpoint = ByteString.EMPTY;
+    private Consumer<RowChange> witness = change -> {};
     private long sequence;
     private long collectedAt;
     private long collected;
@@ -86,8 +88,14 @@ public final class MemoryRows implements Rows {
         return contents;
     }
 
+    /** It is told of every change. */
+    public void setWitness(Consumer<RowChange> witness) {
+        this.witness = witness;
+    }
+
     @Override
     public void write(long sequence, List<RowChange> changes) {
+        changes.forEach(witness);
         Undo undo = beginWrite();
         this.sequence = Math.max(this.sequence, sequence);
         for (RowChange change : changes) {

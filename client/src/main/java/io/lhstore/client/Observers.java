@@ -1,0 +1,106 @@
+package io.lhstore.client;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+
+/**
+ * Functions that run after keys change, each in a transaction of its own.
+ *
+ * <p>A change leaves a notification for its key. For each change, at least one run that sees it commits, and for one
+ * notification at most one does. Several changes of a key may be handled by one run, and a change during a run leads to
+ * another. Two runs of one observer for one key never both commit unless the later sees the earlier.
+ *
+ * <pre>{@code
+ * store.observers().define("links", "content");
+ * try (var worker = store.observers().run("links", 64, (tx, key) -> invertLinks(tx, key))) {
+ *     store.observers().awaitIdle(Duration.ofMinutes(5));
+ * }
+ * }</pre>
+ */
+public interface Observers {
+    /**
+     * Has every put or delete of a column that starts with the prefix notify this observer, whichever client makes it.
+     * Returns once that holds in the whole cluster. Keys that exist already are not notified. To repeat a definition
+     * changes nothing, and needs no admin certificate.
+     *
+     * @param name 1 to 100 ASCII letters, digits or signs
+     * @throws RefusedException if the name is defined with another prefix
+     */
+    void define(String name, byte[] columnPrefix);
+
+    /** As {@link #define(String, byte[])}, from UTF-8. */
+    void define(String name, String columnPrefix);
+
+    /** Defines an observer that only {@link Transaction#trigger} notifies. */
+    void define(String name);
+
+    /** Removes the observer, if there is one, and its pending notifications. */
+    void drop(String name);
+
+    /**
+     * Runs the function for this observer's notifications, on the store's executor, until the worker is closed. Any
+     * number of processes may do so. As in {@link Store#transact}, it may be run again, so it should change nothing but
+     * the transaction. If it throws, that key is tried again later, and the others go on.
+     *
+     * @param concurrency how many runs this worker has in progress at most
+     * @throws IllegalArgumentException if no observer has this name
+     */
+    Worker run(String name, int concurrency, BiConsumer<Transaction, Key> function);
+
+    /** How many notifications are pending, those being run included. It is 0 for a name that is not defined. */
+    long backlog(String name);
+
+    /**
+     * Returns once there was a moment in this call at which no observer had anything pending, and no lock was left
+     * that could notify one.
+     *
+     * @throws UnavailableException if there was none in that time
+     */
+    void awaitIdle(Duration timeout);
+
+    /** Every observer, in the order of their names. Like {@link #backlog}, this asks every bucket. */
+    List<Status> status();
+
+    /** Every observer's definition. */
+    List<Definition> definitions();
+
+    /**
+     * The notifications that were pending in the snapshot, which must stay open meanwhile. Some may come twice, and under
+     * a large backlog some later ones may come too. A copy of the snapshot is complete once they are triggered in it.
+     */
+    Stream<Notification> pending(Snapshot snapshot);
+
+    /** One call of {@link #run}. */
+    interface Worker extends AutoCloseable {
+        /** Gives back the work that has not begun, and waits for the runs in progress. */
+        @Override
+        void close();
+    }
+
+    /** @param columnPrefix empty if only triggers notify it */
+    record Definition(String name, Optional<byte[]> columnPrefix) {}
+
+    record Notification(String observer, Key key) {}
+
+    /**
+     * @param age of the oldest change that is pending
+     * @param runs that have committed since it was defined
+     * @param workers that have been heard from in the last few seconds
+     * @param failing how many keys' last run failed
+     * @param failures some of those
+     */
+    record Status(
+            Definition definition,
+            long backlog,
+            Duration age,
+            long runs,
+            int workers,
+            long failing,
+            List<Failure> failures) {}
+
+    /** @param count how many runs in a row have failed under the bucket's present leader */
+    record Failure(Key key, int count, String message) {}
+}

@@ -1,0 +1,268 @@
+package io.lhstore.client.driver;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.client.Entry;
+import io.lhstore.client.Key;
+import io.lhstore.client.LimitExceededException;
+import io.lhstore.client.Observers;
+import io.lhstore.client.Snapshot;
+import io.lhstore.client.Transaction;
+import io.lhstore.client.UnavailableException;
+import io.lhstore.client.engine.Backlogs;
+import io.lhstore.client.engine.Engine;
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.BucketBacklog;
+import io.lhstore.protocol.wire.Enlist;
+import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+
+/** {@link Observers} over a store's connections. */
+public final class ClusterObservers implements Observers {
+    private static final int SHORTEST_PAUSE_MILLIS = 20;
+    private static final int FAILURES_NAMED = 20;
+
+    private final Lanes lanes;
+    private final Driver driver;
+    private final Executor executor;
+
+    public ClusterObservers(Lanes lanes, Executor executor) {
+        this.lanes = lanes;
+        this.driver = lanes.first();
+        this.executor = executor;
+    }
+
+    static String checked(String name) {
+        if (!Notices.isName(name)) {
+            throw new IllegalArgumentException("an observer's name is 1 to " + Notices.LONGEST_NAME
+                    + " ASCII letters, digits or signs, not '" + name + "'");
+        }
+        return name;
+    }
+
+    @Override
+    public void define(String name, byte[] columnPrefix) {
+        LimitExceededException.check("a column prefix", columnPrefix.length, Limits.OBSERVED_PREFIX_BYTES, "bytes");
+        define(ObserverDefinition.newBuilder()
+                .setName(checked(name))
+                .setColumnPrefix(ByteString.copyFrom(columnPrefix))
+                .build());
+    }
+
+    @Override
+    public void define(String name, String columnPrefix) {
+        define(name, columnPrefix.getBytes(UTF_8));
+    }
+
+    @Override
+    public void define(String name) {
+        define(ObserverDefinition.newBuilder().setName(checked(name)).build());
+    }
+
+    private void define(ObserverDefinition wanted) {
+        await(driver.timeoutMillis(), "not every bucket has learned of the observer " + wanted.getName(), () -> {
+            List<BucketBacklog> survey = survey();
+            long knowing = parts(survey, wanted.getName())
+                    .filter(part -> part.getDefinition().equals(wanted))
+                    .count();
+            if (knowing == 0) {
+                ask(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setDefineObserver(wanted)));
+            }
+            return knowing == survey.size();
+        });
+    }
+
+    @Override
+    public void drop(String name) {
+        checked(name);
+        await(driver.timeoutMillis(), "not every bucket has dropped the observer " + name, () -> {
+            ask(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setDropObserver(name)));
+            return parts(survey(), name).findAny().isEmpty();
+        });
+    }
+
+    @Override
+    public Worker run(String name, int concurrency, BiConsumer<Transaction, Key> function) {
+        if (concurrency < 1) {
+            throw new IllegalArgumentException("the concurrency must be at least 1");
+        }
+        if (definitions().stream().noneMatch(definition -> definition.name().equals(name))) {
+            throw new IllegalArgumentException("no observer is named " + name + ": define it first");
+        }
+        return new ObserverWorker(lanes, executor, name, concurrency, function);
+    }
+
+    @Override
+    public long backlog(String name) {
+        return parts(survey(), name)
+                .mapToLong(BucketBacklog.Observer::getPending)
+                .sum();
+    }
+
+    @Override
+    public void awaitIdle(Duration timeout) {
+        await(TimeUnit.MILLISECONDS.convert(timeout), "observers still have work: see `lhstore observers`", () -> {
+            List<BucketBacklog> first = survey();
+            return Backlogs.isEmpty(first) && Backlogs.wasIdleBetween(first, survey());
+        });
+    }
+
+    @Override
+    public List<Status> status() {
+        Map<String, List<BucketBacklog.Observer>> byName = new TreeMap<>();
+        for (BucketBacklog bucket : survey()) {
+            bucket.getObserversList()
+                    .forEach(part -> byName.computeIfAbsent(part.getDefinition().getName(), name -> new ArrayList<>())
+                            .add(part));
+        }
+        long now = driver.await(Engine::timestamp);
+        return byName.values().stream().map(parts -> status(parts, now)).toList();
+    }
+
+    @Override
+    public List<Definition> definitions() {
+        return driver.await(engine -> Backlogs.of(engine, 0, 0)).getObserversList().stream()
+                .map(observer -> definition(observer.getDefinition()))
+                .toList();
+    }
+
+    @Override
+    public Stream<Notification> pending(Snapshot snapshot) {
+        return StreamSupport.stream(new PendingNotices((BlockingTransaction) snapshot), false)
+                .map(notice -> new Notification(Notices.observer(notice), Key.decode(Notices.subject(notice))));
+    }
+
+    private Status status(List<BucketBacklog.Observer> parts, long now) {
+        Definition definition = definition(parts.get(0).getDefinition());
+        long oldest = parts.stream()
+                .mapToLong(BucketBacklog.Observer::getOldest)
+                .filter(since -> since > 0)
+                .min()
+                .orElse(now);
+        Response crew = ask(Request.newBuilder().setEnlist(Enlist.newBuilder().setObserver(definition.name())));
+        return new Status(
+                definition,
+                parts.stream().mapToLong(BucketBacklog.Observer::getPending).sum(),
+                Duration.ofMillis((now - oldest) / Timestamps.ofMillis(1)),
+                parts.stream().mapToLong(BucketBacklog.Observer::getRuns).sum(),
+                crew.getCrew().getSize(),
+                parts.stream().mapToLong(BucketBacklog.Observer::getFailing).sum(),
+                parts.stream()
+                        .flatMap(part -> part.getExamplesList().stream())
+                        .map(failing -> new Failure(
+                                Key.decode(Notices.subject(failing.getNotice())),
+                                failing.getFailures(),
+                                failing.getMessage()))
+                        .sorted(Comparator.comparingInt(Failure::count).reversed())
+                        .limit(FAILURES_NAMED)
+                        .toList());
+    }
+
+    private static Definition definition(ObserverDefinition defined) {
+        return new Definition(
+                defined.getName(),
+                defined.hasColumnPrefix()
+                        ? Optional.of(defined.getColumnPrefix().toByteArray())
+                        : Optional.empty());
+    }
+
+    private List<BucketBacklog> survey() {
+        return driver.await(Backlogs::ofAll);
+    }
+
+    private static Stream<BucketBacklog.Observer> parts(List<BucketBacklog> survey, String name) {
+        return survey.stream()
+                .flatMap(bucket -> bucket.getObserversList().stream())
+                .filter(part -> part.getDefinition().getName().equals(name));
+    }
+
+    private Response ask(Request.Builder request) {
+        return driver.await(engine -> engine.call(null, request.build(), driver.timeoutMillis()));
+    }
+
+    /** It asks for at most a fifth of the time, since each asking may involve every bucket. */
+    private static void await(long millis, String complaint, BooleanSupplier done) {
+        long began = System.nanoTime();
+        while (true) {
+            long asked = System.nanoTime();
+            UnavailableException trouble = new UnavailableException("timed out: " + complaint);
+            try {
+                if (done.getAsBoolean()) {
+                    return;
+                }
+            } catch (UnavailableException e) {
+                trouble = e;
+            }
+            long left = millis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began);
+            if (left <= 0) {
+                throw trouble;
+            }
+            long pause = Math.max(
+                    SHORTEST_PAUSE_MILLIS,
+                    Math.min(4 * TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - asked), 2000));
+            new CompletableFuture<Boolean>()
+                    .completeOnTimeout(true, Math.min(pause, left), TimeUnit.MILLISECONDS)
+                    .join();
+        }
+    }
+
+    /** Bucket by bucket: first what is in its memory, and then its ledger, where all that has left the memory is. */
+    private final class PendingNotices extends Spliterators.AbstractSpliterator<ByteString> {
+        private final BlockingTransaction snapshot;
+        private Iterator<ByteString> notices = Collections.emptyIterator();
+        private Iterator<Entry> pages = Collections.emptyIterator();
+        private long position;
+        private boolean lastBucket;
+
+        PendingNotices(BlockingTransaction snapshot) {
+            super(Long.MAX_VALUE, Spliterator.NONNULL);
+            this.snapshot = snapshot;
+        }
+
+        @Override
+        public boolean tryAdvance(Consumer<? super ByteString> action) {
+            while (!notices.hasNext()) {
+                if (pages.hasNext()) {
+                    notices = Backlogs.noticesIn(pages.next().value()).iterator();
+                } else if (lastBucket) {
+                    return false;
+                } else {
+                    long timestamp = snapshot.timestamp();
+                    BucketBacklog bucket = driver.await(engine -> Backlogs.of(engine, position, timestamp));
+                    notices = bucket.getNoticesList().iterator();
+                    pages = snapshot.list(Notices.ledger(position), ByteString.EMPTY)
+                            .iterator();
+                    lastBucket = bucket.getLastPosition() == Range.ALL.last();
+                    position = bucket.getLastPosition() + 1;
+                }
+            }
+            action.accept(notices.next());
+            return true;
+        }
+    }
+}

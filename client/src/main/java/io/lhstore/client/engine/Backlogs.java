@@ -1,0 +1,120 @@
+package io.lhstore.client.engine;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.StoreException;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.AskBacklog;
+import io.lhstore.protocol.wire.BucketBacklog;
+import io.lhstore.protocol.wire.NoticeList;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Asks buckets what they have pending for observers. */
+public final class Backlogs {
+    private Backlogs() {}
+
+    /** The answers of buckets that together cover the whole file once, whatever splits meanwhile. */
+    public static CompletableFuture<List<BucketBacklog>> ofAll(Engine engine) {
+        int image = engine.layout().buckets();
+        List<Range> ranges = IntStream.range(0, image)
+                .mapToObj(bucket -> Range.of(bucket, Lh.bucketLevel(bucket, image)))
+                .toList();
+        return ask(engine, ranges, new ArrayList<>());
+    }
+
+    /** @param snapshot if not 0, the answer lists the notices in memory that belong to it */
+    public static CompletableFuture<BucketBacklog> of(Engine engine, long position, long snapshot) {
+        return engine.call(request(position, snapshot), engine.deadline()).thenApply(response -> {
+            StoreException failure = failure(response);
+            if (failure != null) {
+                throw failure;
+            }
+            return response.getBacklog();
+        });
+    }
+
+    /** The notices in a page of a ledger, from its value as a user would read it. */
+    public static List<ByteString> noticesIn(byte[] page) {
+        try {
+            return NoticeList.parseFrom(page).getNoticesList();
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("a page of notifications does not decode", e);
+        }
+    }
+
+    /**
+     * Whether nothing was pending anywhere between two surveys. One alone can't tell, since a run may pass its work on to
+     * a bucket that has answered already. That would raise a count of runs.
+     */
+    public static boolean wasIdleBetween(List<BucketBacklog> earlier, List<BucketBacklog> later) {
+        return isEmpty(earlier) && isEmpty(later) && runs(earlier) == runs(later);
+    }
+
+    public static boolean isEmpty(List<BucketBacklog> survey) {
+        return survey.stream()
+                .allMatch(bucket -> bucket.getLocks() == 0
+                        && bucket.getObserversList().stream().allMatch(observer -> observer.getPending() == 0));
+    }
+
+    private static long runs(List<BucketBacklog> survey) {
+        return survey.stream()
+                .flatMap(bucket -> bucket.getObserversList().stream())
+                .mapToLong(BucketBacklog.Observer::getRuns)
+                .sum();
+    }
+
+    private static CompletableFuture<List<BucketBacklog>> ask(
+            Engine engine, List<Range> ranges, List<BucketBacklog> answers) {
+        List<Range> splitOff = new ArrayList<>();
+        Batch.Judge judge = (index, response) -> {
+            StoreException failure = failure(response);
+            if (failure == null) {
+                answers.add(response.getBacklog());
+                for (long last = response.getBacklog().getLastPosition();
+                        Long.compareUnsigned(last, ranges.get(index).last()) < 0;
+                        last = upperHalf(last).last()) {
+                    splitOff.add(upperHalf(last));
+                }
+            }
+            return failure;
+        };
+        return new Batch(
+                        engine.calls,
+                        ranges.size(),
+                        engine.deadline(),
+                        i -> request(ranges.get(i).first(), 0),
+                        judge)
+                .run()
+                .thenCompose(done -> splitOff.isEmpty()
+                        ? CompletableFuture.completedFuture(answers)
+                        : ask(engine, splitOff, answers));
+    }
+
+    /** What a bucket gave away in the split after which it ended there. */
+    private static Range upperHalf(long last) {
+        return new Range(last + 1, last + Long.lowestOneBit(last + 1));
+    }
+
+    private static Request.Builder request(long position, long snapshot) {
+        return Engine.request(Keys.startOf(position), snapshot)
+                .setAskBacklog(AskBacklog.newBuilder().setList(snapshot != 0));
+    }
+
+    private static @Nullable StoreException failure(Response response) {
+        if (response.getCode() != Response.Code.OK) {
+            return Engine.failure(response);
+        }
+        return response.hasBacklog()
+                ? null
+                : new RefusedException("observers need feature level 2: finish upgrading the nodes");
+    }
+}

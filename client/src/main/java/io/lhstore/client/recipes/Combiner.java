@@ -1,0 +1,191 @@
+package io.lhstore.client.recipes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lhstore.client.Entry;
+import io.lhstore.client.Key;
+import io.lhstore.client.Observers;
+import io.lhstore.client.Snapshot;
+import io.lhstore.client.Store;
+import io.lhstore.client.Transaction;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Timestamps;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Numbers at any keys, to which any number of transactions may add without conflicting: in-link counts, scores, word
+ * counts. An addition is queued when its transaction commits. An observer folds the queue into the keys a moment later,
+ * each addition exactly once, and can act on every number that changed. Thread-safe.
+ *
+ * <p>A number is stored as decimal text, and 0 as no value. Nothing else should write those keys.
+ *
+ * <pre>{@code
+ * Combiner inLinks = new Combiner(store, "in-links");
+ * inLinks.define();
+ * try (var worker = inLinks.run(16, (tx, changes) -> {})) {
+ *     store.transact(tx -> {
+ *         inLinks.add(tx, Map.of(Key.of(target, "count"), 1L));
+ *         return null;
+ *     });
+ * }
+ * }</pre>
+ */
+public final class Combiner {
+    private static final int DEFAULT_QUEUES = 8;
+
+    /** One notification covers the additions to a queue that started in such a time, so a fold never lists older ones. */
+    private static final long SLOT = Timestamps.ofMillis(250);
+
+    private static final int RECORD_BYTES = 64 << 10;
+    private static final int KEYS_PER_FOLD = 2000;
+    private static final AtomicLong RECORDS = new AtomicLong();
+
+    /** A number that a fold has changed. */
+    public record Change(Key key, long before, long after) {}
+
+    /** Runs in the transaction that folds, so what it writes commits exactly with those changes. */
+    public interface Listener {
+        void changed(Transaction transaction, List<Change> changes);
+    }
+
+    private final Store store;
+    private final String name;
+    private final int queues;
+
+    /** With 8 queues. The name is that of its observer. */
+    public Combiner(Store store, String name) {
+        this(store, name, DEFAULT_QUEUES);
+    }
+
+    /**
+     * Each key belongs to one queue, and each queue is one row, folded by one transaction at a time. More queues fold
+     * more at once, and fewer make additions cheaper. Users that disagree about the number only cause conflicts.
+     */
+    public Combiner(Store store, String name, int queues) {
+        if (queues < 1) {
+            throw new IllegalArgumentException("a combiner needs at least one queue");
+        }
+        this.store = store;
+        this.name = name;
+        this.queues = queues;
+    }
+
+    /** Defines its observer, as {@link Observers#define(String)} does. */
+    public void define() {
+        store.observers().define(name);
+    }
+
+    /** Adds if and when the transaction commits. */
+    public void add(Transaction transaction, Key key, long amount) {
+        add(transaction, Map.of(key, amount));
+    }
+
+    /** Costs one write for each queue that the keys belong to, so it is cheaper than adding one by one. */
+    public void add(Transaction transaction, Map<Key, Long> amounts) {
+        Map<Integer, ByteArrayOutputStream> records = new HashMap<>();
+        amounts.forEach((key, amount) -> {
+            int queue = (int) Long.remainderUnsigned(Keys.hash(key.encoded()), queues);
+            ByteArrayOutputStream record = records.computeIfAbsent(queue, unused -> new ByteArrayOutputStream());
+            record.writeBytes(encode(key, amount));
+            if (record.size() >= RECORD_BYTES) {
+                enqueue(transaction, queue, record.toByteArray());
+                records.remove(queue);
+            }
+        });
+        records.forEach((queue, record) -> enqueue(transaction, queue, record.toByteArray()));
+    }
+
+    /** The number as folded so far. After {@link Observers#awaitIdle} it holds every addition. */
+    public long get(Snapshot snapshot, Key key) {
+        return snapshot.get(key).map(Combiner::number).orElse(0L);
+    }
+
+    /** Folds until the worker is closed. */
+    public Observers.Worker run(int concurrency) {
+        return run(concurrency, (transaction, changes) -> {});
+    }
+
+    /** Folds until the worker is closed, and tells the listener. If that throws, the fold is tried again later. */
+    public Observers.Worker run(int concurrency, Listener listener) {
+        return store.observers().run(name, concurrency, (transaction, slot) -> fold(transaction, slot, listener));
+    }
+
+    private void enqueue(Transaction transaction, int queue, byte[] record) {
+        byte[] row = ("combiner:" + name + ":" + queue).getBytes(UTF_8);
+        long start = transaction.timestamp();
+        // No two transactions share a start, and no two records of one transaction share a number.
+        ByteBuffer column = ByteBuffer.allocate(3 * Long.BYTES)
+                .putLong(start / SLOT)
+                .putLong(start)
+                .putLong(RECORDS.incrementAndGet());
+        transaction.put(Key.of(row, column.array()), record);
+        transaction.trigger(
+                name,
+                Key.of(
+                        row,
+                        ByteBuffer.allocate(Long.BYTES).putLong(start / SLOT).array()));
+    }
+
+    private void fold(Transaction transaction, Key slot, Listener listener) {
+        Map<Key, Long> sums = new LinkedHashMap<>();
+        Iterator<Entry> records = transaction.list(slot.row(), slot.column()).iterator();
+        for (int read = 0; read < KEYS_PER_FOLD && sums.size() < KEYS_PER_FOLD && records.hasNext(); read++) {
+            Entry record = records.next();
+            transaction.delete(record.key());
+            for (ByteBuffer bytes = ByteBuffer.wrap(record.value()); bytes.hasRemaining(); ) {
+                sums.merge(Key.of(field(bytes), field(bytes)), bytes.getLong(), Long::sum);
+            }
+        }
+        if (records.hasNext()) {
+            transaction.trigger(name, slot);
+        }
+        sums.values().removeIf(sum -> sum == 0);
+        Map<Key, byte[]> stored = transaction.getAll(sums.keySet());
+        List<Change> changes = sums.entrySet().stream()
+                .map(sum -> {
+                    byte[] value = stored.get(sum.getKey());
+                    long before = value == null ? 0 : number(value);
+                    return new Change(sum.getKey(), before, before + sum.getValue());
+                })
+                .toList();
+        for (Change change : changes) {
+            if (change.after == 0) {
+                transaction.delete(change.key);
+            } else {
+                transaction.put(change.key, Long.toString(change.after).getBytes(UTF_8));
+            }
+        }
+        if (!changes.isEmpty()) {
+            listener.changed(transaction, changes);
+        }
+    }
+
+    private static byte[] encode(Key key, long amount) {
+        byte[] row = key.row();
+        byte[] column = key.column();
+        return ByteBuffer.allocate(2 * Short.BYTES + row.length + column.length + Long.BYTES)
+                .putShort((short) row.length)
+                .put(row)
+                .putShort((short) column.length)
+                .put(column)
+                .putLong(amount)
+                .array();
+    }
+
+    private static byte[] field(ByteBuffer bytes) {
+        byte[] field = new byte[bytes.getShort()];
+        bytes.get(field);
+        return field;
+    }
+
+    private static long number(byte[] text) {
+        return Long.parseLong(new String(text, UTF_8));
+    }
+}

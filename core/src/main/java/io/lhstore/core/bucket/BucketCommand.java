@@ -1,0 +1,77 @@
+package io.lhstore.core.bucket;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.runtime.Messages;
+import io.lhstore.protocol.wire.Command;
+import io.lhstore.protocol.wire.Command.Kind;
+import io.lhstore.protocol.wire.NoticeList;
+import io.lhstore.protocol.wire.ObserverSet;
+import java.util.List;
+
+/** What a bucket's leader decides and every replica applies. In the log, each is a flat {@link Command}. */
+public sealed interface BucketCommand {
+    /** The bucket keeps the message itself as the lock, so that the value is not copied. */
+    record Lock(Command lock) implements BucketCommand {}
+
+    /** The value of the lock with this number becomes a version. */
+    record Commit(long lock, long commit) implements BucketCommand {}
+
+    /** Leaves a marker. {@code lock} is 0 if the transaction has none on the key. */
+    record Rollback(ByteString key, long start, long lock) implements BucketCommand {}
+
+    record RaiseFence(long fence) implements BucketCommand {}
+
+    record SetLeaseSpan(long span) implements BucketCommand {}
+
+    record Split() implements BucketCommand {}
+
+    /** These are the observers from here on. */
+    record Observe(ObserverSet observers) implements BucketCommand {}
+
+    /** Moves these notifications from memory to the ledger. */
+    record Spill(List<ByteString> notices) implements BucketCommand {}
+
+    static BucketCommand decode(Command command) {
+        return switch (command.getKind()) {
+            case LOCK -> new Lock(command);
+            case COMMIT -> new Commit(command.getLock(), command.getCommit());
+            case ROLLBACK -> new Rollback(command.getKey(), command.getStart(), command.getLock());
+            case FENCE -> new RaiseFence(command.getStart());
+            case LEASE -> new SetLeaseSpan(command.getStart());
+            case SPLIT -> new Split();
+            case OBSERVE -> new Observe(Messages.parseCopy(ObserverSet.parser(), command.getValue()));
+            case SPILL ->
+                new Spill(
+                        Messages.parse(NoticeList.parser(), command.getValue()).getNoticesList());
+            case UNRECOGNIZED ->
+                throw new IllegalStateException(
+                        "this lhstore is too old for a command in its log. Start a newer release on the same data folder");
+        };
+    }
+
+    default Command encode() {
+        return switch (this) {
+            case Lock(Command lock) -> lock;
+            case Commit(long lock, long commit) ->
+                of(Kind.COMMIT).setLock(lock).setCommit(commit).build();
+            case Rollback(ByteString key, long start, long lock) ->
+                of(Kind.ROLLBACK).setKey(key).setStart(start).setLock(lock).build();
+            case RaiseFence(long fence) -> of(Kind.FENCE).setStart(fence).build();
+            case SetLeaseSpan(long span) -> of(Kind.LEASE).setStart(span).build();
+            case Split() -> of(Kind.SPLIT).build();
+            case Observe(ObserverSet observers) ->
+                of(Kind.OBSERVE).setValue(observers.toByteString()).build();
+            case Spill(List<ByteString> notices) ->
+                of(Kind.SPILL)
+                        .setValue(NoticeList.newBuilder()
+                                .addAllNotices(notices)
+                                .build()
+                                .toByteString())
+                        .build();
+        };
+    }
+
+    private static Command.Builder of(Kind kind) {
+        return Command.newBuilder().setKind(kind);
+    }
+}

@@ -1,0 +1,59 @@
+package io.lhstore.core.control;
+
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.ObserverSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The observers as they will be in the next change of the table. */
+final class ObserverCatalog {
+    private ObserverSet observers;
+
+    ObserverCatalog(Layout layout) {
+        observers = layout.observers();
+    }
+
+    ObserverSet observers() {
+        return observers;
+    }
+
+    /** Returns the objection, if there is one. */
+    @Nullable
+    String define(ObserverDefinition wanted) {
+        List<ObserverDefinition> all = without(wanted.getName());
+        if (all.size() < observers.getObserversCount()) {
+            return observers.getObserversList().contains(wanted)
+                    ? null
+                    : "the observer " + wanted.getName() + " is defined for other columns: drop it first";
+        }
+        if (all.size() >= Limits.OBSERVERS) {
+            return "a cluster has at most " + Limits.OBSERVERS + " observers";
+        }
+        all.add(wanted);
+        replace(all);
+        return null;
+    }
+
+    void drop(String name) {
+        List<ObserverDefinition> rest = without(name);
+        if (rest.size() < observers.getObserversCount()) {
+            replace(rest);
+        }
+    }
+
+    private List<ObserverDefinition> without(String name) {
+        List<ObserverDefinition> rest = new ArrayList<>(observers.getObserversList());
+        rest.removeIf(observer -> observer.getName().equals(name));
+        return rest;
+    }
+
+    private void replace(List<ObserverDefinition> all) {
+        observers = ObserverSet.newBuilder()
+                .setVersion(observers.getVersion() + 1)
+                .addAllObservers(all)
+                .build();
+    }
+}

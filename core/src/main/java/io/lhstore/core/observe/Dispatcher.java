@@ -1,0 +1,212 @@
+package io.lhstore.core.observe;
+
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Period;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.Operation;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.TakeWork;
+import io.lhstore.protocol.wire.WorkItem;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+
+/**
+ * Matches the jobs of all buckets that this node leads with the workers that wait here. A ticket only keeps workers out of
+ * each other's way: that one run of a notification commits is settled when it takes its lock.
+ */
+public final class Dispatcher {
+    /** Below the time after which a client takes a request for lost. */
+    private static final long WAIT_MILLIS = 2000;
+
+    private static final long TICKET_MILLIS = 5L * Limits.WORK_RENEWAL_MILLIS;
+    private static final long FIRST_REST_MILLIS = 100;
+    private static final long LONGEST_REST_MILLIS = 30_000;
+    private static final int FAILURE_CHARS = 300;
+
+    /** So small that it is never held back for lack of room, unless one key is very long. */
+    private static final int ANSWER_BYTES = 32 << 10;
+
+    private record Waiter(long connection, long id, int limit, long until) {}
+
+    /** One observer's work on this node. Buckets take turns, and so do workers. */
+    private static final class Market {
+        final SequencedSet<JobQueue> queues = new LinkedHashSet<>();
+        final SequencedMap<Long, Waiter> waiters = new LinkedHashMap<>();
+    }
+
+    private final Context context;
+    private final Period review;
+    private final List<BucketJobs> buckets = new ArrayList<>();
+    private final Map<String, Market> markets = new TreeMap<>();
+    private final Map<Long, Job> tickets = new LinkedHashMap<>();
+    private final long memoryBytes;
+    private final long mostPerBucket;
+    private long lastTicket;
+
+    public Dispatcher(Context context) {
+        this.context = context;
+        review = context.every(Setting.HEARTBEAT_MILLIS);
+        memoryBytes = context.settings.get(Setting.NOTIFICATION_BYTES);
+        mostPerBucket = Math.min(4 * context.settings.get(Setting.BATCH_BYTES), Limits.VALUE_BYTES / 2);
+    }
+
+    public void serve(long connection, Request request) {
+        TakeWork asked = request.getTakeWork();
+        asked.getHoldingList().forEach(this::renew);
+        asked.getReleasedList().forEach(this::release);
+        asked.getFailedList().forEach(this::fail);
+        Waiter waiter = new Waiter(connection, request.getId(), asked.getLimit(), context.now() + WAIT_MILLIS);
+        String problem = Operation.TAKE_WORK.problem(request);
+        if (problem != null) {
+            answer(waiter, Response.newBuilder().setCode(Response.Code.INVALID).setDetail(problem));
+            return;
+        }
+        Market market = market(asked.getObserver());
+        Waiter earlier = asked.getStop() || asked.getLimit() > 0 ? market.waiters.remove(asked.getWorker()) : null;
+        if (earlier != null && earlier.id != waiter.id) {
+            answer(earlier, Response.newBuilder());
+        }
+        if (asked.getLimit() == 0) {
+            answer(waiter, Response.newBuilder());
+        } else if (market.waiters.size() >= context.settings.get(Setting.REQUEST_LIMIT)) {
+            answer(
+                    waiter,
+                    Response.newBuilder().setCode(Response.Code.OVERLOADED).setDetail("too many workers wait"));
+        } else {
+            market.waiters.put(asked.getWorker(), waiter);
+        }
+    }
+
+    /** At the end of a pass of the loop, so that what became ready together goes out together. */
+    public void flush() {
+        for (Market market : markets.values()) {
+            while (!market.waiters.isEmpty() && !market.queues.isEmpty()) {
+                Response.Builder work = take(market, market.waiters.firstEntry().getValue().limit);
+                if (work.getWorkCount() > 0) {
+                    answer(market.waiters.pollFirstEntry().getValue(), work);
+                }
+            }
+        }
+    }
+
+    public void tick() {
+        if (!review.isDue()) {
+            return;
+        }
+        List<BucketJobs> ended = buckets.stream().filter(BucketJobs::isOver).toList();
+        ended.forEach(BucketJobs::close);
+        buckets.removeIf(BucketJobs::isOver);
+        for (Job job : tickets.values().stream()
+                .filter(job -> job.dueAt <= context.now())
+                .toList()) {
+            if (!job.resting) {
+                context.count(Counter.OBSERVER_TICKETS_EXPIRED);
+            }
+            release(job.ticket);
+        }
+        for (Market market : markets.values()) {
+            market.queues.removeIf(queue -> queue.bucket.isOver() || queue.ready.isEmpty());
+            while (!market.waiters.isEmpty() && market.waiters.firstEntry().getValue().until <= context.now()) {
+                answer(market.waiters.pollFirstEntry().getValue(), Response.newBuilder());
+            }
+        }
+        markets.values().removeIf(market -> market.queues.isEmpty() && market.waiters.isEmpty());
+    }
+
+    void open(BucketJobs bucket) {
+        buckets.add(bucket);
+    }
+
+    void hasWork(JobQueue queue) {
+        market(queue.observer).queues.add(queue);
+    }
+
+    void revoke(Job job) {
+        tickets.remove(job.ticket);
+        job.ticket = 0;
+        job.resting = false;
+    }
+
+    /** Followers hold as much as leaders do. The upper bound keeps a bucket's state quick to save, send and list. */
+    long bytesPerBucket() {
+        long replicas = (long) buckets.size() * context.layout.parameters().getReplicas();
+        return Math.min(memoryBytes / Math.max(1, replicas), mostPerBucket);
+    }
+
+    private Market market(String observer) {
+        return markets.computeIfAbsent(observer, _ -> new Market());
+    }
+
+    private Response.Builder take(Market market, int limit) {
+        Response.Builder work = Response.newBuilder();
+        int bytes = 0;
+        while (work.getWorkCount() < limit && bytes < ANSWER_BYTES && !market.queues.isEmpty()) {
+            JobQueue queue = market.queues.removeFirst();
+            if (queue.bucket.isOver() || queue.ready.isEmpty()) {
+                continue;
+            }
+            Job job = queue.ready.removeFirst();
+            if (!queue.ready.isEmpty()) {
+                market.queues.add(queue);
+            }
+            if (queue.bucket.mayHandOut(job)) {
+                work.addWork(WorkItem.newBuilder().setTicket(issue(job)).setNotice(job.notification.notice()));
+                bytes += job.notification.notice().size();
+            }
+        }
+        context.counters.add(Counter.OBSERVER_TICKETS, work.getWorkCount());
+        return work;
+    }
+
+    private long issue(Job job) {
+        // A ticket of an earlier boot must match none of this one.
+        lastTicket = lastTicket == 0 ? context.random.nextLong(1, Long.MAX_VALUE / 2) : lastTicket + 1;
+        job.ticket = lastTicket;
+        job.dueAt = context.now() + TICKET_MILLIS;
+        tickets.put(job.ticket, job);
+        return job.ticket;
+    }
+
+    private void renew(long ticket) {
+        Job job = tickets.get(ticket);
+        if (job != null && !job.resting) {
+            job.dueAt = context.now() + TICKET_MILLIS;
+        }
+    }
+
+    private void release(long ticket) {
+        Job job = tickets.get(ticket);
+        if (job != null) {
+            revoke(job);
+            job.queue.bucket.offer(job);
+        }
+    }
+
+    private void fail(TakeWork.Failure failure) {
+        Job job = tickets.get(failure.getTicket());
+        if (job != null && !job.resting) {
+            context.count(Counter.OBSERVER_FAILURES);
+            job.resting = true;
+            job.dueAt =
+                    context.now() + Math.min(FIRST_REST_MILLIS << Math.min(job.failures++, 20), LONGEST_REST_MILLIS);
+            job.lastFailure = failure.getMessage()
+                    .substring(0, Math.min(failure.getMessage().length(), FAILURE_CHARS));
+            job.queue.failing.add(job);
+        }
+    }
+
+    private void answer(Waiter waiter, Response.Builder response) {
+        if (waiter.id != 0) {
+            context.outbox.reply(waiter.connection, response.setId(waiter.id).build(), () -> answer(waiter, response));
+        }
+    }
+}

@@ -1,0 +1,237 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.MILLI;
+import static io.lhstore.simulator.world.World.SECOND;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.checker.History;
+import io.lhstore.client.engine.Backlogs;
+import io.lhstore.client.engine.Engine;
+import io.lhstore.client.engine.Feed;
+import io.lhstore.client.engine.Options;
+import io.lhstore.client.engine.Txn;
+import io.lhstore.client.engine.Writes;
+import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.simulator.world.Dice;
+import io.lhstore.simulator.world.World;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Two observers beside the workload: one of all its columns, whose runs trigger the other. Their workers come late, fail,
+ * dawdle, pause and die. Runs write no key that the history would see, and {@link ObserverCheck} judges them.
+ */
+final class Observing {
+    static final String WATCH = "watch";
+    private static final String ECHO = "echo";
+
+    private final Cluster cluster;
+    private final World world;
+    private final Scenario scenario;
+    private final Dice dice;
+    private final ObserverCheck check = new ObserverCheck();
+    private final List<Client> workers = new ArrayList<>();
+    private final Client operator;
+    private final double mishapShare;
+
+    private int names;
+    private boolean defined;
+    private boolean calm;
+
+    Observing(Cluster cluster, Scenario scenario) {
+        this.cluster = cluster;
+        this.world = cluster.world;
+        this.scenario = scenario;
+        this.dice = world.newDice();
+        this.operator = client();
+        this.mishapShare = dice.oneOf(0, 5, 20) / 100.0;
+        cluster.watchRows(check::written);
+    }
+
+    void start() {
+        world.count("runs with observers", 1);
+        world.after(dice.nextLong(scenario.duration() / 4), () -> persist(this::define, this::defined));
+    }
+
+    /** Ends the mishaps, and demands that the observers become idle. */
+    void awaitIdle() {
+        calm = true;
+        world.await(Simulation.PATIENCE, () -> defined ? null : "the observers are not defined");
+        List<Boolean> idle = new ArrayList<>();
+        persist(
+                () -> Backlogs.ofAll(operator.engine)
+                        .thenCompose(first -> Backlogs.ofAll(operator.engine)
+                                .thenApply(second -> Backlogs.wasIdleBetween(first, second))),
+                () -> idle.add(true));
+        world.await(2 * Simulation.PATIENCE, () -> idle.isEmpty() ? "the observers still have work" : null);
+    }
+
+    /** Once they are idle, and the rows show all that was committed. */
+    void check() {
+        world.count("observer runs checked", check.finish());
+    }
+
+    private CompletableFuture<Boolean> define() {
+        ObserverDefinition.Builder watch =
+                ObserverDefinition.newBuilder().setName(WATCH).setColumnPrefix(ByteString.EMPTY);
+        return order(ObserverDefinition.newBuilder().setName(ECHO))
+                .thenCompose(done -> order(watch))
+                .thenCompose(done -> Backlogs.ofAll(operator.engine))
+                .thenCompose(survey -> survey.stream().allMatch(bucket -> bucket.getObserversCount() == 2)
+                        ? operator.engine
+                                .timestamp()
+                                .thenAccept(check::definedBy)
+                                .thenApply(done -> true)
+                        : CompletableFuture.completedFuture(false));
+    }
+
+    private CompletableFuture<?> order(ObserverDefinition.Builder observer) {
+        return operator.engine.call(
+                null,
+                Request.newBuilder()
+                        .setAdmin(AdminRequest.newBuilder().setDefineObserver(observer))
+                        .build(),
+                5000);
+    }
+
+    private void defined() {
+        defined = true;
+        long delay = dice.nextBoolean() ? 0 : dice.nextLong(scenario.duration());
+        for (int i = dice.between(1, 3); i > 0; i--) {
+            world.after(delay, this::hire);
+        }
+        world.after(delay + 1, this::harass);
+        backUp();
+    }
+
+    private void persist(Supplier<CompletableFuture<Boolean>> step, Runnable done) {
+        operator.submit(() -> {
+            var _ = step.get()
+                    .whenComplete((succeeded, failure) ->
+                            world.after(100 * MILLI, failure == null && succeeded ? done : () -> persist(step, done)));
+        });
+    }
+
+    private Client client() {
+        return new Client(
+                cluster, new History(), "observer" + ++names, new Options(5000, true, false, dice.nextBoolean(), 100));
+    }
+
+    private void hire() {
+        Client worker = client();
+        workers.add(worker);
+        for (String observer : List.of(WATCH, ECHO)) {
+            worker.submit(() -> new Feed(
+                            worker.engine,
+                            observer,
+                            dice.nextLong(),
+                            dice.oneOf(1, 4, 16),
+                            notice -> attempt(worker, worker.engine.beginRerunnable(), notice))
+                    .start());
+        }
+    }
+
+    private void harass() {
+        if (calm || scenario.faults().isEmpty()) {
+            return;
+        }
+        Client victim = dice.pick(workers);
+        if (dice.nextBoolean()) {
+            workers.remove(victim);
+            victim.loop.end();
+            hire();
+        } else {
+            victim.loop.pause();
+            world.after(dice.scaled(100 * MILLI, 5 * SECOND), victim.loop::resume);
+        }
+        world.after(dice.scaled(300 * MILLI, 5 * SECOND), this::harass);
+    }
+
+    private CompletableFuture<Long> attempt(Client worker, Txn txn, ByteString notice) {
+        ByteString read = Notices.isPage(notice) ? notice : Notices.subject(notice);
+        return txn.get(List.of(read))
+                .thenCompose(values -> txn.start()
+                        .thenApply(start -> writes(notice, values.getFirst().orElse(null), start)))
+                .thenCompose(writes -> dawdle(worker).thenCompose(rested -> txn.commit(writes)))
+                .exceptionallyCompose(failure -> txn.rerun(failure).thenCompose(next -> attempt(worker, next, notice)));
+    }
+
+    private Writes writes(ByteString notice, @Nullable ByteString value, long start) {
+        Writes writes = new Writes();
+        writes.delete(notice);
+        String observer = Notices.observer(notice);
+        if (Notices.isPage(notice)) {
+            for (ByteString spilled : value == null ? List.<ByteString>of() : noticesIn(value)) {
+                writes.delete(Notices.trigger(observer, Notices.subject(spilled), start));
+            }
+        } else if (isMishap()) {
+            throw new IllegalStateException("the function fails");
+        } else if (observer.equals(WATCH) && dice.chance(0.3)) {
+            writes.delete(Notices.trigger(ECHO, Recorded.encode("hub" + dice.nextInt(3) + "/"), start));
+        }
+        return writes;
+    }
+
+    private CompletableFuture<Void> dawdle(Client worker) {
+        return isMishap() ? worker.sleep(dice.scaled(MILLI, 4 * SECOND)) : CompletableFuture.completedFuture(null);
+    }
+
+    private boolean isMishap() {
+        return !calm && dice.chance(mishapShare);
+    }
+
+    /** Lists what is pending in a snapshot that is a little old, as a backup does. */
+    private void backUp() {
+        if (calm) {
+            return;
+        }
+        Engine engine = operator.engine;
+        Txn snapshot = engine.begin();
+        Set<ByteString> notices = new HashSet<>();
+        operator.submit(() -> {
+            var _ = snapshot.start()
+                    .thenCompose(timestamp -> operator.sleep(dice.scaled(MILLI, SECOND))
+                            .thenCompose(rested -> list(snapshot, timestamp, 0, notices))
+                            .thenRun(() -> check.pendingAt(timestamp, notices)))
+                    .whenComplete((done, failure) -> {
+                        snapshot.close();
+                        world.count("backups of notifications", failure == null ? 1 : 0);
+                        world.after(dice.nextLong(3 * SECOND), this::backUp);
+                    });
+        });
+    }
+
+    private CompletableFuture<Void> list(Txn snapshot, long timestamp, long position, Set<ByteString> notices) {
+        return Backlogs.of(operator.engine, position, timestamp).thenCompose(bucket -> {
+            notices.addAll(bucket.getNoticesList());
+            long last = bucket.getLastPosition();
+            return readLedger(snapshot, Notices.ledger(position), Notices.ledger(position), notices)
+                    .thenCompose(read -> last == Range.ALL.last()
+                            ? CompletableFuture.completedFuture(null)
+                            : list(snapshot, timestamp, last + 1, notices));
+        });
+    }
+
+    private static CompletableFuture<Void> readLedger(
+            Txn snapshot, ByteString ledger, ByteString from, Set<ByteString> notices) {
+        return snapshot.scan(ledger, from, 100).thenCompose(page -> {
+            page.entries().forEach(entry -> notices.addAll(noticesIn(entry.getValue())));
+            return page.resume().isEmpty()
+                    ? CompletableFuture.completedFuture(null)
+                    : readLedger(snapshot, ledger, page.resume(), notices);
+        });
+    }
+
+    private static List<ByteString> noticesIn(ByteString storedPage) {
+        return Backlogs.noticesIn(storedPage.substring(1).toByteArray());
+    }
+}
