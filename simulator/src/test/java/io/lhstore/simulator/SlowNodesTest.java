@@ -72,7 +72,8 @@ class SlowNodesTest extends Script {
         "cpu, SLOW_CPU, -1",
         "disk, SLOW_DISK, -1",
         "delay, SLOW_NETWORK, -2",
-        "delay, SLOW_NETWORK, -1"
+        "delay, SLOW_NETWORK, -1",
+        "loss, SLOW_NETWORK, 0"
     })
     void aSlowNodeSoonLeadsNothingAndLeadsAgainOnceItHasKeptUp(String limp, Impairment cause, int group) {
         startLoad(5);
@@ -114,6 +115,19 @@ class SlowNodesTest extends Script {
         List<Runnable> cures = cluster.hosts().stream()
                 .map(host -> limps.delay(host, 30 * MILLI, 1))
                 .toList();
+
+        assertThat(world.runUntil(() -> !impaired().isEmpty(), 10 * SECOND)).isFalse();
+        cures.forEach(Runnable::run);
+    }
+
+    @Test
+    void whenManyNodesAreShortOfTimeTheWorstIsNotSetAside() {
+        startLoad(6);
+        List<Host> hosts = cluster.hosts();
+        List<Runnable> cures = List.of(
+                limps.starve(hosts.get(2), 250 * MILLI),
+                limps.starve(hosts.get(3), 60 * MILLI),
+                limps.starve(hosts.get(4), 60 * MILLI));
 
         assertThat(world.runUntil(() -> !impaired().isEmpty(), 10 * SECOND)).isFalse();
         cures.forEach(Runnable::run);

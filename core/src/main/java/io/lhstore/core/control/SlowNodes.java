@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -107,9 +108,12 @@ final class SlowNodes {
                 .sorted(Comparator.comparingDouble(Pace::meanLateMillis))
                 .toList();
         LOG.debug("Mean lateness in ms: {}", judged);
+        // Where many are short of time, the others could not take over from the worst.
+        boolean overloaded = judged.stream().filter(this::isStalled).count() > Math.max(1, judged.size() / 3);
         for (Pace pace : judged.reversed()) {
             double usual = judged.get((judged.size() - 1) / 2).meanLateMillis();
-            pace.score = Math.clamp(pace.score + (isLate(pace, usual) ? BAD_WINDOW : -1), 0, SLOW_SCORE);
+            boolean bad = (!overloaded || isSlow(pace)) && isLate(pace, usual);
+            pace.score = Math.clamp(pace.score + (bad ? BAD_WINDOW : -1), 0, SLOW_SCORE);
             if (pace.score == SLOW_SCORE) {
                 convict(pace);
             }
@@ -127,29 +131,34 @@ final class SlowNodes {
         }
     }
 
-    /** To a slow node all others seem slow. So its word counts only against nodes that look worse than it does. */
+    /** To a slow node all others seem slow, so the word of those that look worst does not count. */
     private void weighTestimony() {
-        for (Pace witness : paces.values()) {
-            for (Vitals.Lag lag : witness.seen) {
-                Pace accused = paces.get(lag.getNode());
-                if (accused != null) {
-                    accused.allegedMillis += lag.getMillis();
-                }
-            }
-        }
-        for (Pace witness : paces.values()) {
-            for (Vitals.Lag lag : witness.seen) {
-                Pace accused = paces.get(lag.getNode());
-                if (accused != null && isCredible(witness, accused)) {
+        paces.values().forEach(witness -> hear(witness, (accused, lag) -> accused.allegedMillis += lag.getMillis()));
+        paces.values().stream()
+                .filter(pace -> !isSlow(pace))
+                .sorted(Comparator.comparingLong(pace -> -pace.allegedMillis))
+                .skip(mostSlow())
+                .forEach(witness -> hear(witness, (accused, lag) -> {
                     accused.lateMillis += lag.getMillis();
                     accused.diskMillis += lag.getDiskMillis();
-                }
+                }));
+    }
+
+    private void hear(Pace witness, BiConsumer<Pace, Vitals.Lag> testimony) {
+        for (Vitals.Lag lag : witness.seen) {
+            Pace accused = paces.get(lag.getNode());
+            if (accused != null) {
+                testimony.accept(accused, lag);
             }
         }
     }
 
-    private static boolean isCredible(Pace witness, Pace accused) {
-        return !isSlow(witness) && witness.allegedMillis < accused.allegedMillis;
+    private long mostSlow() {
+        return Math.clamp(roster.all().stream().filter(host -> host.live).count() / NODES_PER_SLOW_ONE, 1, MOST_SLOW);
+    }
+
+    private boolean isStalled(Pace pace) {
+        return pace.stalledMillis > windowMillis / 8;
     }
 
     private boolean isLate(Pace pace, double usualMillis) {
@@ -180,7 +189,7 @@ final class SlowNodes {
     }
 
     private Impairment cause(Pace pace) {
-        if (pace.stalledMillis > windowMillis / 8) {
+        if (isStalled(pace)) {
             return Impairment.SLOW_CPU;
         }
         return 2 * pace.diskMillis > pace.lateMillis ? Impairment.SLOW_DISK : Impairment.SLOW_NETWORK;
@@ -191,8 +200,7 @@ final class SlowNodes {
         List<Pace> slow = paces.values().stream()
                 .filter(pace -> isSlow(pace) && pace.host.live)
                 .toList();
-        long live = roster.all().stream().filter(host -> host.live).count();
-        if (slow.size() < Math.clamp(live / NODES_PER_SLOW_ONE, 1, MOST_SLOW)) {
+        if (slow.size() < mostSlow()) {
             return true;
         }
         for (Pace pace : slow) {

@@ -53,7 +53,7 @@ public final class Wires {
         }
     }
 
-    private record Delay(Port from, long micros, double chance) {}
+    private record Delay(Port from, long micros, double chance, Map<Integer, Long> dueByPort) {}
 
     private final World world;
     private final Dice dice;
@@ -92,9 +92,9 @@ public final class Wires {
         return cut;
     }
 
-    /** Each frame from the port is this much later, with that chance. Returns what ends it. */
+    /** Each frame from the port is this much later, with that chance, and holds up those behind it. Returns what ends it. */
     public Runnable delay(Port from, long micros, double chance) {
-        Delay delay = new Delay(from, micros, chance);
+        Delay delay = new Delay(from, micros, chance, new HashMap<>());
         delays.add(delay);
         return () -> delays.remove(delay);
     }
@@ -150,15 +150,18 @@ public final class Wires {
             world.trace(to.endpoint.name(), () -> "LOST from " + from.endpoint.name() + " " + FrameText.of(frame));
         } else {
             do {
-                world.after(weather.latency.draw(dice) + delayOf(from), () -> inject(from, to, frame));
+                world.after(weather.latency.draw(dice) + delayOf(from, to), () -> inject(from, to, frame));
             } while (dice.chance(weather.duplication));
         }
     }
 
-    private long delayOf(Port from) {
+    private long delayOf(Port from, Port to) {
         long micros = 0;
         for (Delay delay : delays) {
-            micros += delay.from.equals(from) && dice.chance(delay.chance) ? delay.micros : 0;
+            if (delay.from.equals(from)) {
+                long due = world.now() + (dice.chance(delay.chance) ? delay.micros : 0);
+                micros += delay.dueByPort.merge(to.number, due, Math::max) - world.now();
+            }
         }
         return micros;
     }
