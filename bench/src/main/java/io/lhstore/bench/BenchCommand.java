@@ -9,7 +9,8 @@ import picocli.CommandLine.Command;
         subcommands = {
             WorkloadCommand.CrawlCommand.class,
             WorkloadCommand.HotCommand.class,
-            WorkloadCommand.ReadCommand.class,
+            WorkloadCommand.IndexCommand.class,
+WorkloadCommand.ReadCommand.class,
             WorkloadCommand.BankCommand.class,
             WorkloadCommand.CounterCommand.class,
             WorkloadCommand.OracleCommand.class,

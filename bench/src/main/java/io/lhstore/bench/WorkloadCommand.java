@@ -1,5 +1,6 @@
 package io.lhstore.bench;
 
+import io.lhstore.bench.workload.Index;
 import io.lhstore.bench.load.Measurement;
 import io.lhstore.bench.load.Pace;
 import io.lhstore.bench.load.Plan;
@@ -197,7 +198,18 @@ abstract class WorkloadCommand extends ReportingCommand {
         }
     }
 
-    @Command(name = "bank", description = "Transfers between accounts, while readers total them all.")
+    @Command(name = "index", description = "Pages with 29 links and shared hubs, indexed by observers.")
+static final class IndexCommand extends WorkloadCommand {
+@Option(names = "--targets", paramLabel = "N", description = "What links lead to. Default: ${DEFAULT-VALUE}.")
+private int targets = 100_000;
+
+@Override
+Workload workload(Clients clients) {
+return new Index(clients, targets);
+}
+}
+
+@Command(name = "bank", description = "Transfers between accounts, while readers total them all.")
     static final class BankCommand extends WorkloadCommand {
         @Option(names = "--accounts", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
         private int accounts = 1000;

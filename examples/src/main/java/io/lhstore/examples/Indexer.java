@@ -4,109 +4,198 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
+import io.lhstore.client.Observers;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
+import io.lhstore.client.recipes.Combiner;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
-import org.jsoup.Jsoup;
-import org.jsoup.nodes.Element;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps pages, the links that point to each page, and a score: the number of those links. A URL is a row:
+ * Percolator's indexing pipeline. A crawler only stores and removes pages, and observers derive the rest:
  *
  * <pre>
- * page       the HTML
- * from:URL   the anchor text of the link from that other page
- * score      how many from: columns the row has
+ * row URL     content     the HTML
+ *             hash        of the content, as last parsed                   written by "parse"
+ *             links       the links in it                                  "parse"
+ *             canonical   the first URL of those that have this content    "cluster"
+ *             inverted    the weight and the links, as last passed on      "invert"
+ *             from:URL    the text of the link from that other page        "invert"
+ *             in-links    how many such links there are                    the combiner
+ *             score       the sum of their pages' weights                  the combiner
+ * row hash:H  copy:URL    that page has this content; its canonical URL    "parse", "cluster"
  * </pre>
  *
- * Any number of indexers may run at once and die at any moment. The three always agree, since one transaction
- * changes them all.
+ * Only canonical pages' links count. Each step compares what it reads with what it wrote last time, so it does not matter
+ * how many changes one run covers. Any number of processes may do any of this at once, and die at any moment.
  */
 public final class Indexer {
-    private static final String FROM = "from:";
+    static final String CONTENT = "content";
+    static final String HASH = "hash";
+    static final String LINKS = "links";
+    static final String CANONICAL = "canonical";
+    static final String INVERTED = "inverted";
+    static final String FROM = "from:";
+    static final String IN_LINKS = "in-links";
+    static final String SCORE = "score";
+    static final String CLUSTER = "hash:";
+    static final String COPY = "copy:";
 
     /** What is known of a URL at one moment. {@code inLinks} maps each linking page to its anchor text. */
-    public record Summary(boolean crawled, long score, Map<String, String> inLinks) {}
+    public record Summary(Optional<String> canonical, long score, Map<String, String> inLinks) {}
 
     private final Store store;
+    private final Combiner sums;
 
     public Indexer(Store store) {
         this.store = store;
+        this.sums = new Combiner(store, "sums");
     }
 
-    /** Stores a page, or a new version of it. Returns the number of pages that it links to. */
-    public int index(String url, String html) {
-        Key page = Key.of(url, "page");
-        Map<String, String> links = links(url, html);
-        // The function runs again after a conflict, so it changes nothing but the transaction.
-        return store.transact(tx -> {
-            Map<String, String> before =
-                    text(tx.get(page)).map(old -> links(url, old)).orElse(Map.of());
-            tx.put(page, html.getBytes(UTF_8));
-            Map<Key, Integer> scoreChanges = new HashMap<>();
-            for (String target : before.keySet()) {
-                if (!links.containsKey(target)) {
-                    tx.delete(Key.of(target, FROM + url));
-                    scoreChanges.put(score(target), -1);
-                }
-            }
-            links.forEach((target, anchor) -> {
-                tx.put(Key.of(target, FROM + url), anchor.getBytes(UTF_8));
-                if (!before.containsKey(target)) {
-                    scoreChanges.put(score(target), 1);
-                }
-            });
-            add(tx, scoreChanges);
-            return links.size();
+    /** Before the first page is stored. */
+    public void define() {
+        store.observers().define("parse", CONTENT);
+        store.observers().define("cluster");
+        store.observers().define("invert", CANONICAL);
+        sums.define();
+    }
+
+    /** Stores a page, or a new version of it. */
+    public void store(String url, byte[] html) {
+        store.transact(tx -> {
+            tx.put(Key.of(url, CONTENT), html);
+            return url;
         });
+    }
+
+    public void remove(String url) {
+        store.transact(tx -> {
+            tx.delete(Key.of(url, CONTENT));
+            return url;
+        });
+    }
+
+    /** Does this process's share of the work, until the workers are closed. */
+    public List<Observers.Worker> work(int concurrency) {
+        return List.of(
+                store.observers().run("parse", concurrency, (tx, key) -> parse(tx, text(key.row()))),
+                store.observers().run("cluster", concurrency, Indexer::cluster),
+                store.observers().run("invert", concurrency, (tx, key) -> invert(tx, text(key.row()))),
+                sums.run(concurrency, Indexer::passOnNewWeights));
     }
 
     public Summary lookUp(String url) {
-        try (Snapshot snapshot = store.snapshot();
-                Stream<Entry> links = snapshot.list(url, FROM)) {
+        try (Snapshot snapshot = store.snapshot()) {
             Map<String, String> inLinks = new TreeMap<>();
-            links.forEach(link -> inLinks.put(
-                    new String(link.key().column(), UTF_8).substring(FROM.length()), new String(link.value(), UTF_8)));
-            return new Summary(
-                    snapshot.get(Key.of(url, "page")).isPresent(), number(snapshot.get(score(url))), inLinks);
+            snapshot.list(url, FROM).forEach(link -> inLinks.put(suffix(link, FROM), text(link.value())));
+            return new Summary(snapshot.get(Key.of(url, CANONICAL)).map(Indexer::text), sums.get(snapshot, Key.of(url, SCORE)), inLinks);
         }
     }
 
-    private static void add(Transaction tx, Map<Key, Integer> changes) {
-        // One round trip for all the scores, not one for each.
-        Map<Key, byte[]> scores = tx.getAll(changes.keySet());
-        changes.forEach((key, change) -> {
-            long score = number(Optional.ofNullable(scores.get(key))) + change;
-            tx.put(key, Long.toString(score).getBytes(UTF_8));
-        });
+    /** What a page's links are worth. It moves in large steps, so that few new in-links have to be passed on. */
+    static long weight(long inLinks) {
+        return Long.toString(inLinks).length();
     }
 
-    /** Anchor text by target. */
-    private static Map<String, String> links(String url, String html) {
-        Map<String, String> links = new HashMap<>();
-        for (Element link : Jsoup.parse(html, url).select("a[href]")) {
-            String target = link.absUrl("href").replaceFirst("#.*", "");
-            if (target.startsWith("http") && !target.equals(url)) {
-                links.putIfAbsent(target, link.text());
+    /** Moves the page to the cluster of its content, or out of the index. */
+    private static void parse(Transaction tx, String url) {
+        Map<String, byte[]> row = read(tx, url, CONTENT, HASH);
+        byte[] html = row.get(CONTENT);
+        String before = text(row.get(HASH));
+        String hash = html == null ? "" : Page.hash(html);
+        if (hash.equals(before)) {
+            return;
+        }
+        if (!before.isEmpty()) {
+            tx.delete(Key.of(CLUSTER + before, COPY + url));
+            tx.trigger("cluster", Key.of(CLUSTER + before));
+        }
+        if (html == null) {
+            List.of(HASH, LINKS, CANONICAL).forEach(column -> tx.delete(Key.of(url, column)));
+            return;
+        }
+        put(tx, url, HASH, hash);
+        put(tx, url, LINKS, Page.format(Page.links(url, html)));
+        put(tx, CLUSTER + hash, COPY + url, "");
+        tx.trigger("cluster", Key.of(CLUSTER + hash));
+    }
+
+    /** Writing the copy's column too makes this conflict with a page that is leaving the cluster. */
+    private static void cluster(Transaction tx, Key cluster) {
+        List<Entry> copies = tx.list(text(cluster.row()), COPY).toList();
+        for (Entry copy : copies) {
+            String canonical = suffix(copies.get(0), COPY);
+            if (!text(copy.value()).equals(canonical)) {
+                tx.put(copy.key(), canonical.getBytes(UTF_8));
+                put(tx, suffix(copy, COPY), CANONICAL, canonical);
             }
         }
-        return links;
     }
 
-    private static Key score(String url) {
-        return Key.of(url, "score");
+    /** Each link has a column of its own under its target, and the sums are queued, so hubs cause no conflicts. */
+    private void invert(Transaction tx, String url) {
+        Map<String, byte[]> row = read(tx, url, CANONICAL, LINKS, IN_LINKS, INVERTED);
+        String links = text(row.get(CANONICAL)).equals(url) ? text(row.get(LINKS)) : "";
+        long weight = weight(row.containsKey(IN_LINKS) ? Long.parseLong(text(row.get(IN_LINKS))) : 0);
+        String[] inverted = row.containsKey(INVERTED) ? text(row.get(INVERTED)).split("\n", 2) : new String[] {"0", ""};
+        long weightBefore = Long.parseLong(inverted[0]);
+        if (links.equals(inverted[1]) && (weight == weightBefore || links.isEmpty())) {
+            return;
+        }
+        Map<String, String> before = Page.parse(inverted[1]);
+        Map<Key, Long> changes = new HashMap<>();
+        Page.parse(links).forEach((target, anchor) -> {
+            String anchorBefore = before.remove(target);
+            if (!anchor.equals(anchorBefore)) {
+                put(tx, target, FROM + url, anchor);
+            }
+            changes.put(Key.of(target, IN_LINKS), anchorBefore == null ? 1L : 0L);
+            changes.put(Key.of(target, SCORE), anchorBefore == null ? weight : weight - weightBefore);
+        });
+        for (String gone : before.keySet()) {
+            tx.delete(Key.of(gone, FROM + url));
+            changes.put(Key.of(gone, IN_LINKS), -1L);
+            changes.put(Key.of(gone, SCORE), -weightBefore);
+        }
+        changes.values().removeIf(change -> change == 0);
+        sums.add(tx, changes);
+        if (links.isEmpty()) {
+            tx.delete(Key.of(url, INVERTED));
+        } else {
+            put(tx, url, INVERTED, weight + "\n" + links);
+        }
     }
 
-    private static Optional<String> text(Optional<byte[]> value) {
-        return value.map(bytes -> new String(bytes, UTF_8));
+    private static void passOnNewWeights(Transaction tx, List<Combiner.Change> changes) {
+        for (Combiner.Change change : changes) {
+            if (text(change.key().column()).equals(IN_LINKS) && weight(change.before()) != weight(change.after())) {
+                tx.trigger("invert", Key.of(text(change.key().row()), CANONICAL));
+            }
+        }
     }
 
-    private static long number(Optional<byte[]> value) {
-        return text(value).map(Long::parseLong).orElse(0L);
+    /** In one round trip. */
+    private static Map<String, byte[]> read(Transaction tx, String row, String... columns) {
+        Map<String, byte[]> values = new HashMap<>();
+        tx.getAll(List.of(columns).stream().map(column -> Key.of(row, column)).toList())
+                .forEach((key, value) -> values.put(text(key.column()), value));
+        return values;
+    }
+
+    private static void put(Transaction tx, String row, String column, String value) {
+        tx.put(Key.of(row, column), value.getBytes(UTF_8));
+    }
+
+    private static String suffix(Entry entry, String prefix) {
+        return text(entry.key().column()).substring(prefix.length());
+    }
+
+    static String text(byte @Nullable [] bytes) {
+        return bytes == null ? "" : new String(bytes, UTF_8);
     }
 }

@@ -1,51 +1,125 @@
 package io.lhstore.examples;
 
+import io.lhstore.client.Observers;
+import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 
-/** Indexes a folder of HTML files as if it were a web site, or shows who links to a page. */
+/** Indexes a folder of HTML files as if it were a web site. */
 public final class Main {
-    private Main() {}
+    private static final String USAGE = """
+            usage: indexer index BASE_URL FOLDER   store the pages, and work until the index is current
+                   indexer crawl BASE_URL FOLDER   only store them, and remove those that are gone
+                   indexer work                    only work, until stopped
+                   indexer check BASE_URL FOLDER   wait for the workers, and compare with a batch computation
+                   indexer show URL""";
 
-    public static void main(String[] args) throws IOException {
-        boolean index = args.length == 3 && args[0].equals("index");
-        if (!index && !(args.length == 2 && args[0].equals("show"))) {
-            System.err.println("usage: indexer index BASE_URL FOLDER | indexer show URL");
-            System.exit(2);
-        }
+    private static final int THREADS = Integer.getInteger("threads", 64);
+    private static final Duration PATIENCE = Duration.ofHours(1);
+    private static final int DIFFERENCES_SHOWN = 20;
+
+    private final Store store;
+    private final Indexer indexer;
+
+    private Main(Store store) {
+        this.store = store;
+        this.indexer = new Indexer(store);
+    }
+
+    public static void main(String[] args) throws IOException, InterruptedException {
         try (Store store = Store.connect(System.getenv().getOrDefault("LHSTORE_CLUSTER", "127.0.0.1:7400"))) {
-            Indexer indexer = new Indexer(store);
-            if (index) {
-                indexFolder(indexer, args[1].replaceFirst("/*$", "/"), Path.of(args[2]));
-            } else {
-                Indexer.Summary summary = indexer.lookUp(args[1]);
-                System.out.println((summary.crawled() ? "crawled" : "not crawled") + ", score " + summary.score());
-                summary.inLinks().forEach((from, anchor) -> System.out.println(from + "\t" + anchor));
+            Main main = new Main(store);
+            switch (args.length == 0 ? "" : args[0] + "/" + (args.length - 1)) {
+                case "index/2" -> main.index(site(args));
+                case "crawl/2" -> main.crawl(site(args));
+                case "work/0" -> main.work();
+                case "check/2" -> main.check(site(args));
+                case "show/1" -> main.show(args[1]);
+                default -> exit(2, USAGE);
             }
         }
     }
 
-    private static void indexFolder(Indexer indexer, String base, Path folder) throws IOException {
-        List<Path> pages;
-        try (Stream<Path> files = Files.walk(folder)) {
-            pages = files.filter(file -> file.toString().endsWith(".html")).toList();
+    private static Site site(String[] args) throws IOException {
+        if (!args[1].startsWith("http") || !Files.isDirectory(Path.of(args[2]))) {
+            exit(2, "indexer: give a URL that starts with http, and a folder");
         }
-        int links = pages.parallelStream()
-                .mapToInt(page -> indexer.index(base + folder.relativize(page), read(page)))
-                .sum();
-        System.out.println("indexed " + pages.size() + " pages with " + links + " links");
+        return new Site(args[1], Path.of(args[2]));
     }
 
-    private static String read(Path file) {
-        try {
-            return Files.readString(file);
-        } catch (IOException e) {
-            throw new UncheckedIOException(file.toString(), e);
+    private void index(Site site) {
+        indexer.define();
+        List<Observers.Worker> workers = indexer.work(THREADS);
+        long began = System.nanoTime();
+        crawl(site);
+        store.observers().awaitIdle(PATIENCE);
+        double seconds = (System.nanoTime() - began) / 1e9;
+        workers.forEach(Observers.Worker::close);
+        System.out.printf("indexed in %.1f s: %.0f pages a second%n", seconds, site.urls().size() / seconds);
+    }
+
+    private void crawl(Site site) {
+        indexer.define();
+        List<String> gone;
+        try (Snapshot snapshot = store.snapshot()) {
+            gone = snapshot.scan()
+                    .filter(entry -> Indexer.text(entry.key().column()).equals(Indexer.CONTENT))
+                    .map(entry -> Indexer.text(entry.key().row()))
+                    .filter(url -> url.startsWith(site.base()) && !site.has(url))
+                    .toList();
         }
+        inParallel(site.urls(), url -> indexer.store(url, site.read(url)));
+        inParallel(gone, indexer::remove);
+        System.out.println("stored " + site.urls().size() + " pages, and removed " + gone.size());
+    }
+
+    private void work() throws InterruptedException {
+        indexer.define();
+        indexer.work(THREADS);
+        Thread.currentThread().join();
+    }
+
+    private void check(Site site) {
+        BatchIndex batch = new BatchIndex(site.urls(), site::read);
+        store.observers().awaitIdle(PATIENCE);
+        try (Snapshot snapshot = store.snapshot()) {
+            List<String> differences = batch.differences(snapshot);
+            differences.stream().limit(DIFFERENCES_SHOWN).forEach(System.out::println);
+            System.out.println(batch.keys() + " keys, " + differences.size() + " differences");
+            if (!differences.isEmpty()) {
+                exit(1, "indexer: the index differs from the folder");
+            }
+        }
+    }
+
+    private void show(String url) {
+        Indexer.Summary summary = indexer.lookUp(url);
+        System.out.println(summary.canonical().map(canonical -> "canonical " + canonical).orElse("not crawled") + ", score " + summary.score());
+        summary.inLinks().forEach((from, anchor) -> System.out.println(from + "\t" + anchor));
+    }
+
+    private static void inParallel(List<String> urls, Consumer<String> write) {
+        ExecutorService threads = Executors.newFixedThreadPool(THREADS);
+        try {
+            urls.stream()
+                    .map(url -> CompletableFuture.runAsync(() -> write.accept(url), threads))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        } finally {
+            threads.shutdownNow();
+        }
+    }
+
+    private static void exit(int code, String message) {
+        System.err.println(message);
+        System.exit(code);
     }
 }

@@ -1,21 +1,23 @@
 package io.lhstore.examples;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.client.Observers;
+import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.examples.Indexer.Summary;
 import io.lhstore.server.LocalCluster;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,66 +28,95 @@ class IndexerTest {
     @TempDir
     static Path folder;
 
+    private static final Map<String, byte[]> pages = new HashMap<>();
     private static LocalCluster cluster;
     private static Store store;
     private static Indexer indexer;
+    private static List<Observers.Worker> workers;
 
     @BeforeAll
     static void start() {
         cluster = LocalCluster.at(folder).up(LocalCluster.Options.forTests().nodes(3));
         store = cluster.builder().connect();
         indexer = new Indexer(store);
+        indexer.define();
+        workers = indexer.work(8);
     }
 
     @AfterAll
     static void stop() {
+        workers.forEach(Observers.Worker::close);
         store.close();
         cluster.close();
     }
 
+    @AfterEach
+    void everyKeyEqualsTheBatchComputation() {
+        settle();
+        try (Snapshot snapshot = store.snapshot()) {
+            assertThat(new BatchIndex(List.copyOf(pages.keySet()), pages::get).differences(snapshot)).isEmpty();
+        }
+    }
+
     @Test
     void aNewVersionOfAPageMovesItsLinks() {
-        indexer.index(
-                SITE + "a", "<a href=b>to b</a> <a href='b#top'>again</a> <a href=/c>to c</a> <a href=a>self</a>");
-        assertThat(indexer.lookUp(SITE + "b")).isEqualTo(new Summary(false, 1, Map.of(SITE + "a", "to b")));
+        put("a", "<a href=b>to b</a> <a href='b#top'>again</a> <a href=/c>to c</a> <a href=a>self</a>");
+        settle();
+        assertThat(indexer.lookUp(SITE + "b")).isEqualTo(new Summary(Optional.empty(), 1, Map.of(SITE + "a", "to b")));
 
-        indexer.index(SITE + "a", "<a href=c>still c</a>");
-        assertThat(indexer.lookUp(SITE + "a")).isEqualTo(new Summary(true, 0, Map.of()));
-        assertThat(indexer.lookUp(SITE + "b")).isEqualTo(new Summary(false, 0, Map.of()));
-        assertThat(indexer.lookUp(SITE + "c")).isEqualTo(new Summary(false, 1, Map.of(SITE + "a", "still c")));
+        put("a", "<a href=c>still c</a>");
+        settle();
+        assertThat(indexer.lookUp(SITE + "a")).isEqualTo(new Summary(Optional.of(SITE + "a"), 0, Map.of()));
+        assertThat(indexer.lookUp(SITE + "b")).isEqualTo(new Summary(Optional.empty(), 0, Map.of()));
+        assertThat(indexer.lookUp(SITE + "c").inLinks()).isEqualTo(Map.of(SITE + "a", "still c"));
     }
 
     @Test
-    void scoresAgreeWithLinksAtEveryMomentWhileIndexersRace() throws Exception {
-        List<Callable<Void>> workers = IntStream.range(0, 8)
-                .<Callable<Void>>mapToObj(seed -> () -> recrawl(new Random(seed)))
-                .toList();
-        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (Future<Void> worker : threads.invokeAll(workers)) {
-                worker.get();
-            }
-        }
-        long links = IntStream.range(0, 10)
-                .mapToLong(target -> indexer.lookUp(SITE + "t" + target).score())
-                .sum();
-        long pages = IntStream.range(0, 20)
-                .filter(page -> indexer.lookUp(SITE + "p" + page).crawled())
-                .count();
-        assertThat(pages).isEqualTo(20);
-        assertThat(links).isEqualTo(3 * pages);
+    void aCopyCountsOnlyOnceTheOriginalIsGone() {
+        put("copy1", "<a href=shared>link</a>");
+        put("copy2", "<a href=shared>link</a>");
+        settle();
+        assertThat(indexer.lookUp(SITE + "shared").inLinks()).containsOnlyKeys(SITE + "copy1");
+
+        remove("copy1");
+        settle();
+        assertThat(indexer.lookUp(SITE + "shared").inLinks()).containsOnlyKeys(SITE + "copy2");
     }
 
-    private static Void recrawl(Random random) {
-        for (int visit = 0; visit < 40; visit++) {
-            String html = random.ints(0, 10)
-                    .distinct()
-                    .limit(3)
-                    .mapToObj(target -> "<a href=t" + target + ">link</a>")
-                    .collect(Collectors.joining());
-            indexer.index(SITE + "p" + visit % 20, html);
-            Summary target = indexer.lookUp(SITE + "t" + random.nextInt(10));
-            assertThat(target.score()).isEqualTo(target.inLinks().size());
+    @Test
+    void aPageWithManyInLinksWeighsMore() {
+        put("popular", "<a href=favoured>link</a>");
+        for (int i = 0; i < 10; i++) {
+            put("fan" + i, "<a href=popular>fan " + i + "</a>");
         }
-        return null;
+        settle();
+        assertThat(indexer.lookUp(SITE + "favoured").score()).isEqualTo(2);
+    }
+
+    @Test
+    void editsAndRemovalsRaceWithTheObservers() {
+        Random random = new Random(1);
+        for (int visit = 0; visit < 400; visit++) {
+            String name = "p" + random.nextInt(30);
+            if (random.nextInt(5) == 0) {
+                remove(name);
+            } else {
+                put(name, random.ints(2, 0, 5).mapToObj(target -> "<a href=p" + target + ">link</a>").collect(Collectors.joining()));
+            }
+        }
+    }
+
+    private static void put(String name, String html) {
+        pages.put(SITE + name, html.getBytes(UTF_8));
+        indexer.store(SITE + name, html.getBytes(UTF_8));
+    }
+
+    private static void remove(String name) {
+        pages.remove(SITE + name);
+        indexer.remove(SITE + name);
+    }
+
+    private static void settle() {
+        store.observers().awaitIdle(Duration.ofMinutes(2));
     }
 }

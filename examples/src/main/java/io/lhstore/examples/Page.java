@@ -1,0 +1,71 @@
+package io.lhstore.examples;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jsoup.Jsoup;
+import org.jsoup.nodes.Element;
+
+/** What follows from one page alone. */
+final class Page {
+    /** A URL is a row, and a part of a column. Both have room for this many characters of any kind. */
+    private static final int LONGEST_URL = 2000;
+
+    private static final int LONGEST_ANCHOR = 200;
+
+    private Page() {}
+
+    static String hash(byte[] html) {
+        try {
+            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(html));
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError("every Java has SHA-256", e);
+        }
+    }
+
+    /** The text of the first link to each other page. The parser finds the page's encoding by itself. */
+    static Map<String, String> links(String url, byte[] html) {
+        Map<String, String> links = new TreeMap<>();
+        try {
+            for (Element link : Jsoup.parse(new ByteArrayInputStream(html), null, url).getElementsByTag("a")) {
+                String href = link.attr("href");
+                String target = href.startsWith("#") ? "" : withoutFragment(link.absUrl("href"));
+                if (target.startsWith("http") && target.length() <= LONGEST_URL && !target.equals(url)) {
+                    links.computeIfAbsent(target, unused -> shortened(link.text()));
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return links;
+    }
+
+    /** One link a line. The parser has taken tabs and line breaks out of URLs, and these are the last in anchors. */
+    static String format(Map<String, String> links) {
+        return links.entrySet().stream()
+                .map(link -> link.getKey() + "\t" + link.getValue())
+                .collect(Collectors.joining("\n"));
+    }
+
+    static Map<String, String> parse(String formatted) {
+        Map<String, String> links = new TreeMap<>();
+        formatted.lines().map(line -> line.split("\t", 2)).forEach(link -> links.put(link[0], link[1]));
+        return links;
+    }
+
+    private static String withoutFragment(String url) {
+        int fragment = url.indexOf('#');
+        return fragment < 0 ? url : url.substring(0, fragment);
+    }
+
+    private static String shortened(String anchor) {
+        String line = anchor.replace('\n', ' ').replace('\r', ' ');
+        return line.codePointCount(0, line.length()) <= LONGEST_ANCHOR ? line : line.substring(0, line.offsetByCodePoints(0, LONGEST_ANCHOR));
+    }
+}
