@@ -10,7 +10,7 @@ import picocli.CommandLine.Command;
             WorkloadCommand.CrawlCommand.class,
             WorkloadCommand.HotCommand.class,
             WorkloadCommand.IndexCommand.class,
-WorkloadCommand.ReadCommand.class,
+            WorkloadCommand.ReadCommand.class,
             WorkloadCommand.BankCommand.class,
             WorkloadCommand.CounterCommand.class,
             WorkloadCommand.OracleCommand.class,

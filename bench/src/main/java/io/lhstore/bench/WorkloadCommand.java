@@ -1,6 +1,5 @@
 package io.lhstore.bench;
 
-import io.lhstore.bench.workload.Index;
 import io.lhstore.bench.load.Measurement;
 import io.lhstore.bench.load.Pace;
 import io.lhstore.bench.load.Plan;
@@ -12,6 +11,7 @@ import io.lhstore.bench.workload.Clients;
 import io.lhstore.bench.workload.Crawl;
 import io.lhstore.bench.workload.Dataset;
 import io.lhstore.bench.workload.Increments;
+import io.lhstore.bench.workload.Index;
 import io.lhstore.bench.workload.Read;
 import io.lhstore.bench.workload.Shard;
 import io.lhstore.bench.workload.Stamps;
@@ -199,17 +199,17 @@ abstract class WorkloadCommand extends ReportingCommand {
     }
 
     @Command(name = "index", description = "Pages with 29 links and shared hubs, indexed by observers.")
-static final class IndexCommand extends WorkloadCommand {
-@Option(names = "--targets", paramLabel = "N", description = "What links lead to. Default: ${DEFAULT-VALUE}.")
-private int targets = 100_000;
+    static final class IndexCommand extends WorkloadCommand {
+        @Option(names = "--targets", paramLabel = "N", description = "What links lead to. Default: ${DEFAULT-VALUE}.")
+        private int targets = 100_000;
 
-@Override
-Workload workload(Clients clients) {
-return new Index(clients, targets);
-}
-}
+        @Override
+        Workload workload(Clients clients) {
+            return new Index(clients, targets);
+        }
+    }
 
-@Command(name = "bank", description = "Transfers between accounts, while readers total them all.")
+    @Command(name = "bank", description = "Transfers between accounts, while readers total them all.")
     static final class BankCommand extends WorkloadCommand {
         @Option(names = "--accounts", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
         private int accounts = 1000;

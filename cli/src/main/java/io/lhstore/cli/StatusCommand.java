@@ -1,12 +1,16 @@
 package io.lhstore.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.lhstore.cli.text.Escapes;
 import io.lhstore.client.admin.Admin;
 import io.lhstore.client.admin.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -55,6 +59,7 @@ final class StatusCommand extends AdminCommand {
                 replicas  %d of each bucket; %,d under-replicated, %,d without a leader, %,d moving
                 locks     %,d
                 forwards  %,d once, %,d twice, %,d refused for needing a third
+                version   %s; feature level %d
 
                 """,
                 health(status),
@@ -71,7 +76,9 @@ final class StatusCommand extends AdminCommand {
                 status.locks(),
                 status.forwards().one(),
                 status.forwards().two(),
-                status.forwards().refusedThird());
+                status.forwards().refusedThird(),
+                versions(status),
+                status.featureLevel());
     }
 
     private static String health(Status status) {
@@ -88,6 +95,15 @@ final class StatusCommand extends AdminCommand {
         return health.toString();
     }
 
+    private static String versions(Status status) {
+        Map<String, Long> counts = status.nodes().stream()
+                .collect(Collectors.groupingBy(Status.Node::version, TreeMap::new, Collectors.counting()));
+        return counts.entrySet().stream()
+                .map(count -> Escapes.escape(count.getKey().getBytes(UTF_8))
+                        + (counts.size() > 1 ? " on %,d".formatted(count.getValue()) : ""))
+                .collect(Collectors.joining(", "));
+    }
+
     private static String zonesThatMayFail(Status status) {
         if (status.nodes().stream().map(Status.Node::zone).distinct().count() < 2) {
             return "";
@@ -100,7 +116,7 @@ final class StatusCommand extends AdminCommand {
 
     /** A large cluster still gets one screen: the nodes in trouble, and then the first others. */
     private static void printNodes(List<Status.Node> nodes) {
-        Table table = new Table("ID", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "DATA", "MACHINE", "ZONE");
+        Table table = new Table("ID", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "DATA", "VERSION", "MACHINE", "ZONE");
         nodes.stream()
                 .sorted(Comparator.comparing(node -> state(node).equals("up")))
                 .limit(SCREEN_NODES)
@@ -111,6 +127,7 @@ final class StatusCommand extends AdminCommand {
                         node.replicas(),
                         node.leaders(),
                         Table.size(node.bytes()),
+                        node.version(),
                         node.machine(),
                         node.zone()));
         table.print();

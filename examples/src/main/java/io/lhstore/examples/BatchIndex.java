@@ -45,7 +45,9 @@ final class BatchIndex {
             expected.put(Key.of(CLUSTER + page.hash, COPY + page.url), canonical);
         }
 
-        List<Parsed> linking = all.stream().filter(page -> page.url.equals(canonicals.get(page.hash)) && !page.links.isEmpty()).toList();
+        List<Parsed> linking = all.stream()
+                .filter(page -> page.url.equals(canonicals.get(page.hash)) && !page.links.isEmpty())
+                .toList();
         Map<String, Long> inLinks = new HashMap<>();
         Map<String, Long> scores = new HashMap<>();
         linking.forEach(page -> page.links.keySet().forEach(target -> inLinks.merge(target, 1L, Long::sum)));

@@ -93,7 +93,10 @@ public final class Indexer {
         try (Snapshot snapshot = store.snapshot()) {
             Map<String, String> inLinks = new TreeMap<>();
             snapshot.list(url, FROM).forEach(link -> inLinks.put(suffix(link, FROM), text(link.value())));
-            return new Summary(snapshot.get(Key.of(url, CANONICAL)).map(Indexer::text), sums.get(snapshot, Key.of(url, SCORE)), inLinks);
+            return new Summary(
+                    snapshot.get(Key.of(url, CANONICAL)).map(Indexer::text),
+                    sums.get(snapshot, Key.of(url, SCORE)),
+                    inLinks);
         }
     }
 

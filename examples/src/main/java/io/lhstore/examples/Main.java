@@ -63,7 +63,8 @@ public final class Main {
         store.observers().awaitIdle(PATIENCE);
         double seconds = (System.nanoTime() - began) / 1e9;
         workers.forEach(Observers.Worker::close);
-        System.out.printf("indexed in %.1f s: %.0f pages a second%n", seconds, site.urls().size() / seconds);
+        System.out.printf(
+                "indexed in %.1f s: %.0f pages a second%n", seconds, site.urls().size() / seconds);
     }
 
     private void crawl(Site site) {
@@ -102,7 +103,9 @@ public final class Main {
 
     private void show(String url) {
         Indexer.Summary summary = indexer.lookUp(url);
-        System.out.println(summary.canonical().map(canonical -> "canonical " + canonical).orElse("not crawled") + ", score " + summary.score());
+        System.out.println(
+                summary.canonical().map(canonical -> "canonical " + canonical).orElse("not crawled") + ", score "
+                        + summary.score());
         summary.inLinks().forEach((from, anchor) -> System.out.println(from + "\t" + anchor));
     }
 

@@ -33,7 +33,8 @@ final class Page {
     static Map<String, String> links(String url, byte[] html) {
         Map<String, String> links = new TreeMap<>();
         try {
-            for (Element link : Jsoup.parse(new ByteArrayInputStream(html), null, url).getElementsByTag("a")) {
+            for (Element link :
+                    Jsoup.parse(new ByteArrayInputStream(html), null, url).getElementsByTag("a")) {
                 String href = link.attr("href");
                 String target = href.startsWith("#") ? "" : withoutFragment(link.absUrl("href"));
                 if (target.startsWith("http") && target.length() <= LONGEST_URL && !target.equals(url)) {
@@ -66,6 +67,8 @@ final class Page {
 
     private static String shortened(String anchor) {
         String line = anchor.replace('\n', ' ').replace('\r', ' ');
-        return line.codePointCount(0, line.length()) <= LONGEST_ANCHOR ? line : line.substring(0, line.offsetByCodePoints(0, LONGEST_ANCHOR));
+        return line.codePointCount(0, line.length()) <= LONGEST_ANCHOR
+                ? line
+                : line.substring(0, line.offsetByCodePoints(0, LONGEST_ANCHOR));
     }
 }

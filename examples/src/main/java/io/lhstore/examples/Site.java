@@ -22,7 +22,8 @@ final class Site {
         URI rootUri = root.toUri();
         try (Stream<Path> paths = Files.walk(root)) {
             paths.filter(path -> path.toString().matches("(?i).*\\.html?") && Files.isRegularFile(path))
-                    .forEach(path -> files.put(base + rootUri.relativize(path.toUri()).getRawPath(), path));
+                    .forEach(path ->
+                            files.put(base + rootUri.relativize(path.toUri()).getRawPath(), path));
         }
     }
 

@@ -54,7 +54,8 @@ class IndexerTest {
     void everyKeyEqualsTheBatchComputation() {
         settle();
         try (Snapshot snapshot = store.snapshot()) {
-            assertThat(new BatchIndex(List.copyOf(pages.keySet()), pages::get).differences(snapshot)).isEmpty();
+            assertThat(new BatchIndex(List.copyOf(pages.keySet()), pages::get).differences(snapshot))
+                    .isEmpty();
         }
     }
 
@@ -101,7 +102,11 @@ class IndexerTest {
             if (random.nextInt(5) == 0) {
                 remove(name);
             } else {
-                put(name, random.ints(2, 0, 5).mapToObj(target -> "<a href=p" + target + ">link</a>").collect(Collectors.joining()));
+                put(
+                        name,
+                        random.ints(2, 0, 5)
+                                .mapToObj(target -> "<a href=p" + target + ">link</a>")
+                                .collect(Collectors.joining()));
             }
         }
     }

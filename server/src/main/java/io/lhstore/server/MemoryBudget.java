@@ -57,6 +57,7 @@ public record MemoryBudget(long bytes) {
         Settings settings = Settings.DEFAULTS;
         settings = atMost(settings, Setting.TAIL_BYTES, heapBytes() / 8);
         settings = atMost(settings, Setting.TAIL_DISK_BYTES, heapBytes() * 32);
+        settings = atMost(settings, Setting.NOTIFICATION_BYTES, heapBytes() / 24);
         settings = atMost(settings, Setting.BACKLOG_BYTES, heapBytes() / 12);
         settings = atMost(settings, Setting.LOCK_BYTES, Math.max(72 * MIB, heapBytes() / 4));
         settings = atMost(settings, Setting.CHECKPOINT_BYTES, heapBytes() / 2);

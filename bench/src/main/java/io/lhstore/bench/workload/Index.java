@@ -71,7 +71,8 @@ public final class Index implements Workload {
     @Override
     public void load(Shard shard, Consumer<String> progress) {
         if (shard.count() > 1) {
-            throw new IllegalArgumentException("index takes no --shard: a page must be inverted by the process that waits for it");
+            throw new IllegalArgumentException(
+                    "index takes no --shard: a page must be inverted by the process that waits for it");
         }
         clients.store(0).observers().define(OBSERVER, CONTENT);
         counts.define();
@@ -112,17 +113,23 @@ public final class Index implements Workload {
         workers.forEach(Observers.Worker::close);
         List.of(OBSERVER, OBSERVER + "-counts").forEach(observers::drop);
         try (Snapshot snapshot = clients.store(0).snapshot()) {
-            Map<Key, byte[]> found = snapshot.getAll(expected.keySet().stream().map(this::count).toList());
+            Map<Key, byte[]> found =
+                    snapshot.getAll(expected.keySet().stream().map(this::count).toList());
             expected.forEach((target, wanted) -> {
                 byte[] value = found.get(count(target));
-long count = value == null ? 0 : Long.parseLong(new String(value, UTF_8));
-                checks.expect(count == wanted, () -> "target %d counts %d in-links of %d".formatted(target, count, wanted));
+                long count = value == null ? 0 : Long.parseLong(new String(value, UTF_8));
+                checks.expect(
+                        count == wanted, () -> "target %d counts %d in-links of %d".formatted(target, count, wanted));
             });
-            IntStream.range(0, LISTED_TARGETS).map(i -> i < HUBS ? i : i * (targets / LISTED_TARGETS)).forEach(target -> {
-                long listed = snapshot.list(rows + target, "from:").count();
-                long wanted = expected.getOrDefault(target, 0L);
-                checks.expect(listed == wanted, () -> "target %d lists %d in-links of %d".formatted(target, listed, wanted));
-            });
+            IntStream.range(0, LISTED_TARGETS)
+                    .map(i -> i < HUBS ? i : i * (targets / LISTED_TARGETS))
+                    .forEach(target -> {
+                        long listed = snapshot.list(rows + target, "from:").count();
+                        long wanted = expected.getOrDefault(target, 0L);
+                        checks.expect(
+                                listed == wanted,
+                                () -> "target %d lists %d in-links of %d".formatted(target, listed, wanted));
+                    });
         }
         return checks.verdict();
     }

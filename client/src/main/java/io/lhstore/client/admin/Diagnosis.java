@@ -1,5 +1,6 @@
 package io.lhstore.client.admin;
 
+import io.lhstore.protocol.FeatureLevel;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lh;
@@ -114,6 +115,7 @@ final class Diagnosis {
                 problems,
                 holdups(),
                 layout.parameters().getMaintenanceMillis(),
+                layout.featureLevel(),
                 counters);
     }
 
@@ -300,14 +302,24 @@ final class Diagnosis {
                 info.getLeaderCount(),
                 info.getBytes(),
                 info.getDiskFull(),
+                release(answer != null ? answer.getMember() : member),
                 new TreeMap<>(info.getCountersMap()));
+    }
+
+    /** The first release did not say. */
+    private static String release(Member member) {
+        return member.getRelease().isEmpty() ? "0.1.0" : member.getRelease();
     }
 
     private void describe(Status.Node node, List<String> problems) {
         String name = "node " + node.id() + " (" + node.address() + ")";
-        if (node.up() && !node.trouble().isEmpty()) {
+        NodeInfo answer = survey.answers().infos().get(node.address());
+        if (answer != null && FeatureLevel.of(answer.getMember().getFeatureLevel()) < layout.featureLevel()) {
+            problems.add(name + " runs " + release(answer.getMember())
+                    + ", which is too old for this cluster, so the others ignore it. Upgrade it.");
+        } else if (node.up() && !node.trouble().isEmpty()) {
             problems.add(name + " " + NodeTrouble.advice(node.trouble()));
-        } else if (!node.up() && survey.answers().infos().containsKey(node.address())) {
+        } else if (!node.up() && answer != null) {
             problems.add(name + " answers, but not as a member. If it has an empty disk, check its --join addresses.");
         } else if (!node.up() && leaderless > 0) {
             problems.add(name + " is down. Start it. Do not remove it while a group has no leader.");

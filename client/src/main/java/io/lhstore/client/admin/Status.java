@@ -18,6 +18,7 @@ import java.util.Map;
  * @param problems what is wrong and what to do, in plain words
  * @param holdups the background work that stands still (clean-up, splits, repair, a drain), each with its cause
  * @param maintenanceMillis for about how much longer repair and balancing are put off, or 0
+ * @param featureLevel what the nodes may use: it rises by itself once all of them support more
  * @param counters the sums over the nodes that are up, since each one started
  */
 public record Status(
@@ -40,6 +41,7 @@ public record Status(
         List<String> problems,
         List<String> holdups,
         long maintenanceMillis,
+        int featureLevel,
         Map<String, Long> counters) {
 
     /** Requests that took one forward, took two, or were sent back because they needed a third. */
@@ -53,6 +55,7 @@ public record Status(
      * @param up whether it answered just now
      * @param trouble down, disk full, disk stuck, flapping, or slow with a cause in brackets; empty if there is none
      * @param replicas of buckets; for a node that is not up, as the table has them
+     * @param version the release that it runs, or last ran
      */
     public record Node(
             int id,
@@ -67,5 +70,6 @@ public record Status(
             int leaders,
             long bytes,
             boolean diskFull,
+            String version,
             Map<String, Long> counters) {}
 }
