@@ -63,7 +63,7 @@ final class Evacuation {
         this.bytesMoved = bytesMoved;
         Range range = files.getFirst().range;
         rewrites = writer.sealAndWatch(range, files);
-        long bytes = files.stream().mapToLong(file -> file.length).sum();
+        long bytes = ValueFile.bytesOf(files);
         garbageBytes = bytes;
         survey = database.tableBytesIn(range) <= SURVEYED_PER_FILE_BYTE * bytes
                 ? new Survey(database, range, files)

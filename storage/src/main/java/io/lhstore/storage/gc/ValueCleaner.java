@@ -27,10 +27,12 @@ public final class ValueCleaner {
     private static final long MAX_BYTES_PER_CALL = 128 << 20;
     private static final long RETURNED_BYTES_PER_CALL = 48 << 20;
 
-    /** On a tight disk, so many bytes of keys and values are passed for each that is written. */
-    private static final int PASSED_PER_WRITTEN = 16;
+    /** So many bytes of keys and values are passed for each that is written, and more if that does not keep up. */
+    private static final int PASSED_PER_WRITTEN = 8;
 
-    private static final long SLACK_BYTES = 1 << 20;
+    private static final int CALLS_FOR_EXCESS = 64;
+
+private static final long SLACK_BYTES = 1 << 20;
 
     /** A store of up to this size may have twice as much garbage as live values, and a large one about as much. */
     private static final long SMALL_STORE_BYTES = 2L << 30;
@@ -83,8 +85,7 @@ public final class ValueCleaner {
             census.refresh();
             // The pace follows what is written, so that the cleaner never takes a core from the commits at once.
             long budget = Math.clamp(
-                    PASSED_PER_WRITTEN * takeFreshBytes()
-                            + Math.min(sample.removedLargeBytes(), RETURNED_BYTES_PER_CALL),
+                    PASSED_PER_WRITTEN * takeFreshBytes() + Math.max(0, excessBytes()) / CALLS_FOR_EXCESS + Math.min(sample.removedLargeBytes(), RETURNED_BYTES_PER_CALL),
                     MIN_BYTES_PER_CALL,
                     MAX_BYTES_PER_CALL);
             while (budget > 0) {
@@ -110,15 +111,15 @@ public final class ValueCleaner {
 
     private @Nullable Evacuation begin() {
         List<ValueFile> files = values.filesInUse();
-        long used = files.stream().mapToLong(file -> file.length).sum();
+        
         long free = disk.freeBytes();
-        double worth = leastRatioToClean(used, free);
+        double worth = leastRatioToClean();
         Queue<Census.Candidate> ranking = census.ranking();
         for (Census.Candidate best; (best = ranking.peek()) != null && best.ratio() >= worth; ) {
             List<ValueFile> oldest = oldestOf(best.range(), files);
-            long toMove = (long) (oldest.stream().mapToLong(file -> file.length).sum() / best.ratio());
+            long toMove = (long) (ValueFile.bytesOf(oldest) / best.ratio());
             // Retired files take space until the safe point passes them, and a snapshot may hold it for hours.
-            if (toMove > SLACK_BYTES && 2 * toMove + (values.bytes() - used) / 2 > free) {
+            if (toMove > SLACK_BYTES && 2 * toMove + (values.bytes() - values.bytesInUse()) / 2 > free) {
                 return null;
             }
             ranking.remove();
@@ -129,15 +130,24 @@ public final class ValueCleaner {
         return null;
     }
 
-    private double leastRatioToClean(long used, long free) {
-        long live = sample.largeBytesAtMost();
-        long garbage = Math.max(0, used - live);
-        long room = (free + garbage) * 2 / 3;
-        sample.forgetRemovedLargeBytes(sample.removedLargeBytes() - garbage);
-        if (garbage > Math.clamp(room, live / 8, live + Math.min(live, SMALL_STORE_BYTES)) + SLACK_BYTES) {
+    private double leastRatioToClean() {
+        sample.forgetRemovedLargeBytes(sample.removedLargeBytes() - garbageBytes());
+        if (excessBytes() > 0) {
             return WORTH_CLEANING;
         }
         return sample.removedLargeBytes() > SLACK_BYTES ? WORTH_RETURNING : Double.POSITIVE_INFINITY;
+    }
+
+    private long garbageBytes() {
+        return Math.max(0, values.bytesInUse() - sample.largeBytesAtMost());
+    }
+
+    /** Garbage may take two thirds of the space that would be free without it. */
+    private long excessBytes() {
+        long live = sample.largeBytesAtMost();
+        long garbage = garbageBytes();
+        long room = (disk.freeBytes() + garbage) * 2 / 3;
+        return garbage - Math.clamp(room, live / 8, live + Math.min(live, SMALL_STORE_BYTES)) - SLACK_BYTES;
     }
 
     /** A shard's files as a rule, and only a few of those of a huge row or of format 1. */

@@ -1,5 +1,6 @@
 package io.lhstore.storage.rows;
 
+import java.util.function.Supplier;
 import io.lhstore.core.io.Encoding;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Clear;
@@ -37,7 +38,9 @@ public final class RowWriter {
     /** Seconds of writes, even on a small node: commits arrive that far out of order just when it is overloaded. */
     private static final int COMMIT_BOUNDS = 1 << 18;
 
-    private final Database database;
+    private static final int TRIES_BETWEEN_DRAINS = 3;
+
+private final Database database;
     private final Staging staging;
     private final ValueLog values;
     private final VersionReader reader;
@@ -208,20 +211,17 @@ public final class RowWriter {
      * not show from now on, moves apart, until {@link #stopWatching}.
      */
     public Rewrites sealAndWatch(Range range, List<ValueFile> files) {
-        // Waiting here first spares the node's writes that wait.
         if (clears.since(drainedStamp()).anyMatch(range::overlaps)) {
             drain();
         }
-        staging.awaitDrain();
-        synchronized (this) {
-            staging.awaitDrain();
+        return betweenDrains(() -> {
             files.forEach(values::seal);
             Rewrites rewrites = new Rewrites(range);
             staging.active().forEachKeyIn(range, rewrites::add);
             stagedClears.forEach(clear -> rewrites.add(clear.range()));
             watched = rewrites;
             return rewrites;
-        }
+        });
     }
 
     public synchronized void stopWatching() {
@@ -309,15 +309,25 @@ public final class RowWriter {
 
     /** Returns the stamp that it drained through. */
     public long drain() {
-        // Waiting here first spares the node's writes that wait.
-        staging.awaitDrain();
-        long through;
-        synchronized (this) {
+        long through = betweenDrains(() -> {
             rotate();
-            through = stamp;
-        }
+            return stamp;
+        });
         staging.awaitDrain();
         return through;
+    }
+
+    /** Runs the step with the lock. It holds up the node's writes while it waits only if drains leave no gap. */
+    private <T> T betweenDrains(Supplier<T> step) {
+        for (int tries = 1; ; tries++) {
+            staging.awaitDrain();
+            synchronized (this) {
+                if (staging.drainAge().isZero() || tries == TRIES_BETWEEN_DRAINS) {
+                    staging.awaitDrain();
+                    return step.get();
+                }
+            }
+        }
     }
 
     /** The later pages of a scan find nothing to drain, since what is written meanwhile commits after its time. */

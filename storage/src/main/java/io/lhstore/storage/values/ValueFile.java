@@ -1,5 +1,6 @@
 package io.lhstore.storage.values;
 
+import java.util.Collection;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.protocol.Range;
@@ -54,7 +55,11 @@ public final class ValueFile {
         return (long) id << 32 | offset;
     }
 
-    public static int idOf(long address) {
+    public static long bytesOf(Collection<ValueFile> files) {
+return files.stream().mapToLong(file -> file.length).sum();
+}
+
+public static int idOf(long address) {
         return (int) (address >>> 32);
     }
 

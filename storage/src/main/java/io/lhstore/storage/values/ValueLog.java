@@ -260,8 +260,12 @@ public final class ValueLog implements AutoCloseable {
 
     /** On the disk, with the files that are retired or being deleted. */
     public long bytes() {
-        return files.values().stream().mapToLong(file -> file.length).sum() + freed.bytes();
-    }
+        return ValueFile.bytesOf(files.values()) + freed.bytes();
+}
+
+public long bytesInUse() {
+return ValueFile.bytesOf(filesInUse());
+}
 
     public long bytesWritten() {
         return bytesWritten;
