@@ -23,14 +23,14 @@ import org.rocksdb.RocksDBException;
  * its live bytes goes first, one {@link Evacuation} at a time.
  */
 public final class ValueCleaner {
-    private static final long MIN_BYTES_PER_CALL = 4 << 20;
+    private static final long MIN_BYTES_PER_CALL = 2 << 20;
     private static final long MAX_BYTES_PER_CALL = 128 << 20;
     private static final long RETURNED_BYTES_PER_CALL = 48 << 20;
 
     /** So many bytes of keys and values are passed for each that is written, and more if that does not keep up. */
     private static final int PASSED_PER_WRITTEN = 8;
 
-    private static final int CALLS_FOR_EXCESS = 64;
+    private static final int CALLS_FOR_EXCESS = 256;
 
 private static final long SLACK_BYTES = 1 << 20;
 
@@ -119,7 +119,7 @@ private static final long SLACK_BYTES = 1 << 20;
             List<ValueFile> oldest = oldestOf(best.range(), files);
             long toMove = (long) (ValueFile.bytesOf(oldest) / best.ratio());
             // Retired files take space until the safe point passes them, and a snapshot may hold it for hours.
-            if (toMove > SLACK_BYTES && 2 * toMove + (values.bytes() - values.bytesInUse()) / 2 > free) {
+            if (toMove > SLACK_BYTES && 2 * toMove + retiredBytes() / 2 > free) {
                 return null;
             }
             ranking.remove();
@@ -138,15 +138,19 @@ private static final long SLACK_BYTES = 1 << 20;
         return sample.removedLargeBytes() > SLACK_BYTES ? WORTH_RETURNING : Double.POSITIVE_INFINITY;
     }
 
-    private long garbageBytes() {
+    private long retiredBytes() {
+return values.bytes() - values.bytesInUse();
+}
+
+private long garbageBytes() {
         return Math.max(0, values.bytesInUse() - sample.largeBytesAtMost());
     }
 
-    /** Garbage may take two thirds of the space that would be free without it. */
+    /** Garbage may take two thirds of the space that it and the retired files would leave free. */
     private long excessBytes() {
         long live = sample.largeBytesAtMost();
         long garbage = garbageBytes();
-        long room = (disk.freeBytes() + garbage) * 2 / 3;
+        long room = (disk.freeBytes() + retiredBytes() + garbage) * 2 / 3;
         return garbage - Math.clamp(room, live / 8, live + Math.min(live, SMALL_STORE_BYTES)) - SLACK_BYTES;
     }
 

@@ -99,6 +99,7 @@ public final class Tuning implements AutoCloseable {
                 allow_concurrent_memtable_write=false
                 allow_fallocate=false
                 bytes_per_sync=1048576
+                compaction_readahead_size=524288
                 max_background_flushes=%d
                 max_background_compactions=%d
                 max_file_opening_threads=8
