@@ -74,7 +74,10 @@ final class NodeServer {
 
     private static DataFolder open(NodeConfig config) {
         try {
-            return DataFolder.open(config.data(), config.memory().storageBytes());
+            return DataFolder.open(
+                    config.data(),
+                    config.memory().storageBytes(),
+                    config.settings().get(Setting.DISK_RESERVE_BYTES));
         } catch (IOException e) {
             throw new MisconfiguredException(
                     e instanceof FileSystemException

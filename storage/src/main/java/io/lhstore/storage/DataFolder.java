@@ -39,11 +39,11 @@ public final class DataFolder implements AutoCloseable {
     private final SegmentedLog log;
     private final RocksRows rows;
 
-    private DataFolder(Lock lock, long memoryBytes) throws IOException {
+    private DataFolder(Lock lock, long memoryBytes, long reserveBytes) throws IOException {
         this.lock = lock;
         Path current = lock.folder.resolve(CURRENT);
         wasEmpty = !Disk.exists(current);
-        disk = new Disk(lock.folder);
+        disk = new Disk(lock.folder, reserveBytes);
         Ballast.adjust(lock.folder.resolve(BALLAST), memoryBytes, disk);
         if (wasEmpty) {
             create(lock.folder, memoryBytes, disk);
@@ -64,16 +64,17 @@ public final class DataFolder implements AutoCloseable {
      * Opens the folder, and creates it if it is missing or empty.
      *
      * @param memoryBytes bounds the rows' caches and write buffers; all but about a tenth is outside the Java heap
+     * @param reserveBytes the free space that garbage must leave alone
      * @throws IOException with a message for the user, if the folder is in use, foreign or of an unknown format
      * @throws DamagedException if its contents fail a check; see {@link #setAside}
      */
-    public static DataFolder open(Path folder, long memoryBytes) throws IOException {
+    public static DataFolder open(Path folder, long memoryBytes, long reserveBytes) throws IOException {
         if (memoryBytes < MIN_MEMORY_BYTES) {
             throw new IllegalArgumentException("Storage needs at least " + (MIN_MEMORY_BYTES >> 20) + " MiB of memory");
         }
         Lock lock = Lock.take(folder);
         try {
-            return new DataFolder(lock, memoryBytes);
+            return new DataFolder(lock, memoryBytes, reserveBytes);
         } catch (IOException | RuntimeException e) {
             lock.close();
             throw e;

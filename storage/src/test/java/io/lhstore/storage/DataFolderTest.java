@@ -125,7 +125,7 @@ class DataFolderTest {
     @Test
     void refusesASecondUserInThisProcessAndInAnother() throws Exception {
         folder.reopen(path);
-        assertThatThrownBy(() -> DataFolder.open(path, MEMORY_BYTES)).hasMessageContaining("in use");
+        assertThatThrownBy(() -> DataFolder.open(path, MEMORY_BYTES, 0)).hasMessageContaining("in use");
         assertThatThrownBy(() -> DataFolder.setAside(path)).hasMessageContaining("in use");
         Process other = new ProcessBuilder(
                         ProcessHandle.current().info().command().orElseThrow(),
@@ -141,17 +141,17 @@ class DataFolderTest {
 
     static final class Opener {
         public static void main(String[] arguments) throws IOException {
-            DataFolder.open(Path.of(arguments[0]), MEMORY_BYTES).close();
+            DataFolder.open(Path.of(arguments[0]), MEMORY_BYTES, 0).close();
         }
     }
 
     @Test
     void leavesAForeignFolderAlone() throws IOException {
         Path letter = Files.writeString(Files.createDirectories(path).resolve("letter.txt"), "Dear");
-        assertThatThrownBy(() -> DataFolder.open(path, MEMORY_BYTES))
+        assertThatThrownBy(() -> DataFolder.open(path, MEMORY_BYTES, 0))
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining("not an lhstore data folder");
-        assertThatThrownBy(() -> DataFolder.open(letter, MEMORY_BYTES)).hasMessageContaining("not a folder");
+        assertThatThrownBy(() -> DataFolder.open(letter, MEMORY_BYTES, 0)).hasMessageContaining("not a folder");
         assertThat(Disk.list(path)).containsExactly(letter);
     }
 
@@ -161,7 +161,7 @@ class DataFolderTest {
         Path format = files("FORMAT").getFirst();
         String known = Files.readString(format);
         Files.writeString(format, "lhstore data format 99\nanything");
-        assertThatThrownBy(() -> DataFolder.open(path, MEMORY_BYTES))
+        assertThatThrownBy(() -> DataFolder.open(path, MEMORY_BYTES, 0))
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining("data format 99");
         Files.writeString(format, known);
@@ -180,7 +180,7 @@ class DataFolderTest {
     }
 
     private void assertRefused(String cause) {
-        assertThatThrownBy(() -> DataFolder.open(path, MEMORY_BYTES))
+        assertThatThrownBy(() -> DataFolder.open(path, MEMORY_BYTES, 0))
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining(cause)
                 .hasMessageContaining("The data was kept");

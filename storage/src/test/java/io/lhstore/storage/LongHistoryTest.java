@@ -33,7 +33,7 @@ class LongHistoryTest {
 
     static final class Exporter {
         public static void main(String[] arguments) throws IOException {
-            try (DataFolder folder = DataFolder.open(Path.of(arguments[0]), TestFolder.MEMORY_BYTES)) {
+            try (DataFolder folder = DataFolder.open(Path.of(arguments[0]), TestFolder.MEMORY_BYTES, 0)) {
                 for (int i = 1; i <= VERSIONS; i++) {
                     folder.rows().write(i, List.of(numbered(i)));
                 }

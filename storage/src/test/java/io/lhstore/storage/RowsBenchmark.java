@@ -67,7 +67,7 @@ final class RowsBenchmark {
 
     public static void main(String[] arguments) throws Exception {
         Path path = Files.createDirectory(Path.of(arguments[0]));
-        try (DataFolder folder = DataFolder.open(path, Long.parseLong(arguments[2]) << 20);
+        try (DataFolder folder = DataFolder.open(path, Long.parseLong(arguments[2]) << 20, 0);
                 ExecutorService bulk = Executors.newFixedThreadPool(2)) {
             RowsBenchmark benchmark = new RowsBenchmark(folder.rows(), Integer.parseInt(arguments[1]));
             benchmark.load();

@@ -13,7 +13,7 @@ public final class TestFolder implements AutoCloseable {
     DataFolder reopen(Path path) {
         close();
         try {
-            open = DataFolder.open(path, MEMORY_BYTES);
+            open = DataFolder.open(path, MEMORY_BYTES, 0);
             return open;
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -37,6 +37,7 @@ import picocli.CommandLine.Parameters;
                 + " whose nodes each hold every bucket. For bin/large-data.")
 final class Fill implements Callable<Integer>, Target {
     private static final long MEMORY_BYTES = 3L << 30;
+    private static final long RESERVE_BYTES = 1L << 30;
     private static final int BATCH_SCORES = 1000;
     private static final int THREADS = 3;
     private static final int BATCHES_PER_UPKEEP = 50;
@@ -63,7 +64,7 @@ final class Fill implements Callable<Integer>, Target {
     @Override
     public Integer call() throws IOException {
         for (Path path : paths) {
-            folders.add(DataFolder.open(path, MEMORY_BYTES));
+            folders.add(DataFolder.open(path, MEMORY_BYTES, RESERVE_BYTES));
         }
         Dataset data = Dataset.crawl(pages);
         new Crawl(this, data).load(Shard.ONLY, System.out::println);

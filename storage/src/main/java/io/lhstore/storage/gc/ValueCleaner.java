@@ -32,7 +32,7 @@ public final class ValueCleaner {
 
     private static final int CALLS_FOR_EXCESS = 256;
 
-private static final long SLACK_BYTES = 1 << 20;
+    private static final long SLACK_BYTES = 1 << 20;
 
     /** A store of up to this size may have twice as much garbage as live values, and a large one about as much. */
     private static final long SMALL_STORE_BYTES = 2L << 30;
@@ -85,7 +85,9 @@ private static final long SLACK_BYTES = 1 << 20;
             census.refresh();
             // The pace follows what is written, so that the cleaner never takes a core from the commits at once.
             long budget = Math.clamp(
-                    PASSED_PER_WRITTEN * takeFreshBytes() + Math.max(0, excessBytes()) / CALLS_FOR_EXCESS + Math.min(sample.removedLargeBytes(), RETURNED_BYTES_PER_CALL),
+                    PASSED_PER_WRITTEN * takeFreshBytes()
+                            + Math.max(0, excessBytes()) / CALLS_FOR_EXCESS
+                            + Math.min(sample.removedLargeBytes(), RETURNED_BYTES_PER_CALL),
                     MIN_BYTES_PER_CALL,
                     MAX_BYTES_PER_CALL);
             while (budget > 0) {
@@ -111,15 +113,13 @@ private static final long SLACK_BYTES = 1 << 20;
 
     private @Nullable Evacuation begin() {
         List<ValueFile> files = values.filesInUse();
-        
-        long free = disk.freeBytes();
+
         double worth = leastRatioToClean();
         Queue<Census.Candidate> ranking = census.ranking();
         for (Census.Candidate best; (best = ranking.peek()) != null && best.ratio() >= worth; ) {
             List<ValueFile> oldest = oldestOf(best.range(), files);
             long toMove = (long) (ValueFile.bytesOf(oldest) / best.ratio());
-            // Retired files take space until the safe point passes them, and a snapshot may hold it for hours.
-            if (toMove > SLACK_BYTES && 2 * toMove + retiredBytes() / 2 > free) {
+            if (toMove > SLACK_BYTES && !hasRoomToMove(toMove)) {
                 return null;
             }
             ranking.remove();
@@ -128,6 +128,16 @@ private static final long SLACK_BYTES = 1 << 20;
             }
         }
         return null;
+    }
+
+    /**
+     * Retired files take space until the safe point passes them, and a snapshot may hold it for hours. So moves go into
+     * the reserve only when nothing else would bring space back, or when the node refuses writes anyway.
+     */
+    private boolean hasRoomToMove(long bytes) {
+        long spare = disk.spareBytes();
+        long retired = retiredBytes();
+        return 2 * bytes + retired / 2 <= (spare > 0 && retired > 0 ? spare : disk.freeBytes());
     }
 
     private double leastRatioToClean() {
@@ -139,18 +149,18 @@ private static final long SLACK_BYTES = 1 << 20;
     }
 
     private long retiredBytes() {
-return values.bytes() - values.bytesInUse();
-}
+        return values.bytes() - values.bytesInUse();
+    }
 
-private long garbageBytes() {
+    private long garbageBytes() {
         return Math.max(0, values.bytesInUse() - sample.largeBytesAtMost());
     }
 
-    /** Garbage may take two thirds of the space that it and the retired files would leave free. */
+    /** Garbage may take two thirds of the space that it and the retired files would leave beyond the reserve. */
     private long excessBytes() {
         long live = sample.largeBytesAtMost();
         long garbage = garbageBytes();
-        long room = (disk.freeBytes() + retiredBytes() + garbage) * 2 / 3;
+        long room = (disk.spareBytes() + retiredBytes() + garbage) * 2 / 3;
         return garbage - Math.clamp(room, live / 8, live + Math.min(live, SMALL_STORE_BYTES)) - SLACK_BYTES;
     }
 

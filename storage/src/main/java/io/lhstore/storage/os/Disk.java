@@ -33,10 +33,16 @@ public class Disk {
 
     private final Path folder;
     private final FileStore store;
+    private final long reserveBytes;
     private volatile boolean closing;
     private volatile long fullUntilNanos = System.nanoTime();
 
     public Disk(Path folder) throws IOException {
+        this(folder, 0);
+    }
+
+    public Disk(Path folder, long reserveBytes) throws IOException {
+        this.reserveBytes = reserveBytes;
         this.folder = folder;
         this.store = Files.getFileStore(folder);
     }
@@ -67,6 +73,11 @@ public class Disk {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** What is free beyond the reserve, below which the node refuses new writes. It may be negative. */
+    public long spareBytes() {
+        return freeBytes() - reserveBytes;
     }
 
     /** Repeats a write of about so many bytes for as long as it fails for lack of space. */

@@ -1,6 +1,5 @@
 package io.lhstore.storage.rows;
 
-import java.util.function.Supplier;
 import io.lhstore.core.io.Encoding;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Clear;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
@@ -40,7 +40,7 @@ public final class RowWriter {
 
     private static final int TRIES_BETWEEN_DRAINS = 3;
 
-private final Database database;
+    private final Database database;
     private final Staging staging;
     private final ValueLog values;
     private final VersionReader reader;

@@ -1,6 +1,5 @@
 package io.lhstore.storage.values;
 
-import java.util.Collection;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.protocol.Range;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -56,10 +56,10 @@ public final class ValueFile {
     }
 
     public static long bytesOf(Collection<ValueFile> files) {
-return files.stream().mapToLong(file -> file.length).sum();
-}
+        return files.stream().mapToLong(file -> file.length).sum();
+    }
 
-public static int idOf(long address) {
+    public static int idOf(long address) {
         return (int) (address >>> 32);
     }
 

@@ -261,11 +261,11 @@ public final class ValueLog implements AutoCloseable {
     /** On the disk, with the files that are retired or being deleted. */
     public long bytes() {
         return ValueFile.bytesOf(files.values()) + freed.bytes();
-}
+    }
 
-public long bytesInUse() {
-return ValueFile.bytesOf(filesInUse());
-}
+    public long bytesInUse() {
+        return ValueFile.bytesOf(filesInUse());
+    }
 
     public long bytesWritten() {
         return bytesWritten;
