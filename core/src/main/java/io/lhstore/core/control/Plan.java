@@ -28,6 +28,7 @@ final class Plan {
     private final Map<Integer, Placement> draft = new TreeMap<>();
     private final Map<Integer, Move> moves = new TreeMap<>();
     private final LongArrayList bytes = new LongArrayList();
+    private final BitSet miscounted = new BitSet();
     private final BitSet measured = new BitSet();
     private int measuredCount;
     private long totalBytes;
@@ -125,6 +126,11 @@ final class Plan {
                 && placement.getVersion() <= roster.oldestView();
     }
 
+    /** The first bucket from this one on that has too few or too many replicas and no move to mend that, or -1. */
+    int nextMiscounted(int bucket) {
+        return miscounted.nextSetBit(bucket);
+    }
+
     Map<Integer, Move> moves() {
         return moves;
     }
@@ -191,6 +197,7 @@ final class Plan {
             weigh(old, before, -1);
         }
         weigh(placement, after, 1);
+        miscounted.set(bucket, after.size() != parameters().getReplicas());
         extent = Math.max(extent, 1 + (placement.getSplit() ? Lh.child(bucket, placement.getLevel()) : bucket));
         for (NodeLoad host : before) {
             if (!after.contains(host)) {

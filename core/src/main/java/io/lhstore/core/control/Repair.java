@@ -34,7 +34,7 @@ final class Repair {
     /** A snapshot carries history that a bucket's size leaves out, so each overdue move doubles the next one's time. */
     private final Map<Integer, Integer> doublings = new HashMap<>();
 
-    private int nextInspected;
+    private int inspected = -1;
 
     Repair(Plan plan, Roster roster, Placer placer, Settings settings) {
         this.plan = plan;
@@ -51,12 +51,12 @@ final class Repair {
                 placer.sample(host, EVACUATIONS_PER_PASS).forEach(this::replenish);
             }
         }
-        for (int i = Math.min(INSPECTIONS_PER_PASS, plan.image()); i > 0; i--) {
-            nextInspected = (nextInspected + 1) % plan.image();
-            Placement placement = plan.get(nextInspected);
-            if (placement.getReplicasCount() != plan.parameters().getReplicas()) {
-                replenish(placement);
+        for (int i = 0; i < INSPECTIONS_PER_PASS; i++) {
+            inspected = plan.nextMiscounted(inspected + 1);
+            if (inspected < 0) {
+                break;
             }
+            replenish(plan.get(inspected));
         }
     }
 
