@@ -1,6 +1,7 @@
 package io.lhstore.client;
 
 import io.lhstore.client.admin.Admin;
+import io.lhstore.client.driver.AsyncCalls;
 import io.lhstore.client.driver.BlockingTransaction;
 import io.lhstore.client.driver.ClusterObservers;
 import io.lhstore.client.driver.Lanes;
@@ -34,8 +35,10 @@ import org.jspecify.annotations.Nullable;
 public final class Store implements AutoCloseable {
     private final Lanes lanes;
     private final Executor executor;
+    private final AsyncCalls async;
 
-    private Store(Lanes lanes, Executor executor) {
+    private Store(Lanes lanes, Executor executor, AsyncCalls async) {
+        this.async = async;
         this.lanes = lanes;
         this.executor = executor;
     }
@@ -67,7 +70,7 @@ public final class Store implements AutoCloseable {
     /** Runs {@link #transact} on the store's {@linkplain Builder#executor executor}. */
     public <T extends @Nullable Object> CompletableFuture<T> transactAsync(
             Function<? super Transaction, ? extends T> function) {
-        return CompletableFuture.supplyAsync(() -> transact(function), executor);
+        return async.start(() -> CompletableFuture.supplyAsync(() -> transact(function), executor));
     }
 
     /** A transaction on the newest snapshot, for a caller that commits it and handles conflicts itself. */
@@ -106,7 +109,7 @@ public final class Store implements AutoCloseable {
 
     /** {@link #timestamp}, without blocking. Dependent stages run on a network thread, and must not block. */
     public CompletableFuture<Long> timestampAsync() {
-        return lanes.next().submit(Engine::timestamp);
+        return async.start(() -> lanes.next().submit(Engine::timestamp));
     }
 
     /** Also works once the store is closed. */
@@ -199,7 +202,7 @@ public final class Store implements AutoCloseable {
 
         public Store connect() {
             Options options = new Options(timeoutMillis, hints, frozenImage, turns, maxTransactions);
-            return new Store(new Lanes(addresses, tls, options), executor);
+            return new Store(new Lanes(addresses, tls, options), executor, new AsyncCalls(maxTransactions));
         }
     }
 }

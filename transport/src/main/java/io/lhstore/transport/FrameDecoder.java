@@ -20,10 +20,16 @@ public final class FrameDecoder extends ByteToMessageDecoder {
 
     private boolean greeted;
     private boolean failed;
+    private int lastFrameBytes;
 
     /** The memory that an unfinished frame takes. */
     public int heldBytes() {
         return internalBuffer().capacity();
+    }
+
+    /** The length of the frame that the next handler is reading. */
+    public int lastFrameBytes() {
+        return lastFrameBytes;
     }
 
     @Override
@@ -63,6 +69,7 @@ public final class FrameDecoder extends ByteToMessageDecoder {
         if (in.readableBytes() < Wire.HEADER_BYTES + length) {
             return;
         }
+        lastFrameBytes = length;
         int checksum = in.skipBytes(Integer.BYTES).readInt();
         byte[] bytes = Wire.scratch(length);
         in.readBytes(bytes, 0, length);

@@ -7,10 +7,10 @@ package io.lhstore.transport;
  */
 final class Pace {
     private static final long WINDOW_NANOS = 20_000_000;
-    static final long LONGEST_PERIOD_NANOS = 250_000;
+    static final long LONGEST_PERIOD_NANOS = 500_000;
     private static final long STEP_NANOS = 25_000;
     /** One transaction at a time keeps a loop less busy than this. */
-    private static final double TARGET_SHARE = 0.4;
+    private static final double TARGET_SHARE = 0.35;
 
     private long windowStart;
     private long busyNanos;

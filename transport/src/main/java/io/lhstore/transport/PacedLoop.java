@@ -6,16 +6,16 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * An event loop that works in turns, as every loop of a node and of a client does. A turn reads every ready socket,
- * runs the timers and tasks, and sends what that has gathered. Then the loop rests as its {@link Pace} says.
+ * runs the timers and tasks, and sends what that has gathered. A loop that serves a crowd then rests as its {@link
+ * Pace} says. With a few senders, their own batches do as much, and a rest would only add to every hop.
  */
 public abstract class PacedLoop extends SingleThreadIoEventLoop {
-    /** About as long as an answer takes. */
-    private static final long HURRY_NANOS = 1_000_000;
+    /** From this many clients on, frames carry so little that their system calls and wake-ups cost the most. */
+    public static final int CROWD = 32;
 
     private final Pace pace = new Pace(System.nanoTime());
     private boolean busy;
     private long busySince;
-    private long hurriedUntil = System.nanoTime();
 
     protected PacedLoop(ThreadFactory threads) {
         super(null, threads, Transport.ioHandlers());
@@ -29,10 +29,7 @@ public abstract class PacedLoop extends SingleThreadIoEventLoop {
         }
     }
 
-    /** From this loop's thread: a queue for a hot row waits for this turn, so the loop takes no rest for a moment. */
-    public final void hurry() {
-        hurriedUntil = System.nanoTime() + HURRY_NANOS;
-    }
+    protected abstract boolean servesCrowd();
 
     /** Sends what the turn has gathered. */
     protected abstract void endTurn();
@@ -46,9 +43,8 @@ public abstract class PacedLoop extends SingleThreadIoEventLoop {
             busy = false;
             long now = System.nanoTime();
             turnTook(now - busySince);
-            long rest = pace.restAfterTurn(busySince, now);
-            if (now - hurriedUntil >= 0) {
-                LockSupport.parkNanos(rest);
+            if (servesCrowd()) {
+                LockSupport.parkNanos(pace.restAfterTurn(busySince, now));
             }
         }
         return super.runIo();

@@ -17,7 +17,7 @@ class PaceTest {
 
     @Test
     void aBusyLoopRestsUntilItHasBeenQuiet() {
-        assertThat(restAfterTurns(20_000, 0)).isEqualTo(Pace.LONGEST_PERIOD_NANOS - TURN);
+        assertThat(restAfterTurns(30_000, 0)).isEqualTo(Pace.LONGEST_PERIOD_NANOS - TURN);
         now += 1_000_000_000;
         assertThat(restAfterTurns(1, 0)).isNegative();
     }

@@ -19,6 +19,8 @@ final class ClientLoop extends PacedLoop {
 
     private final Queue<Runnable> steps = new ArrayDeque<>();
 
+    private int engines;
+
     private ClientLoop() {
         super(THREADS);
     }
@@ -33,6 +35,16 @@ final class ClientLoop extends PacedLoop {
             ALL.add(new ClientLoop());
         }
         return ALL.get(last);
+    }
+
+    /** From any thread: an engine starts to use this loop, or with -1 stops. */
+    void countEngines(int change) {
+        execute(() -> engines += change);
+    }
+
+    @Override
+    protected boolean servesCrowd() {
+        return engines >= CROWD;
     }
 
     /** From any thread. */

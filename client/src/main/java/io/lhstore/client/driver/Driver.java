@@ -38,6 +38,7 @@ public final class Driver {
     Driver(KnownCluster cluster, @Nullable Tls tls, Options options) {
         this.addresses = cluster.seeds();
         this.options = options;
+        loop.countEngines(1);
         this.engine = new Engine(
                 cluster, options, ThreadLocalRandom.current().nextLong(), new Connections(loop, tls, this::post));
     }
@@ -110,6 +111,9 @@ public final class Driver {
     }
 
     CompletableFuture<Void> close() {
+        if (!closed) {
+            loop.countEngines(-1);
+        }
         closed = true;
         return submitAnyway(Engine::close);
     }
@@ -132,9 +136,6 @@ public final class Driver {
             Consumer<Engine> event;
             for (int i = 0; i < EVENTS_PER_STEP && (event = events.poll()) != null; i++) {
                 event.accept(engine);
-            }
-            if (engine.isHurried()) {
-                loop.hurry();
             }
             engine.flush();
         } finally {

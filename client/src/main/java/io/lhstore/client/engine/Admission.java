@@ -4,6 +4,7 @@ import io.lhstore.client.UnavailableException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -17,14 +18,19 @@ final class Admission {
     private record Waiter(CompletableFuture<Void> admitted, long arrival, long deadline) {}
 
     private final Timers timers;
+    private final IntPredicate hasRoom;
     private final IntUnaryOperator toHold;
     private int limit;
     private final Timers.Chore expiry;
     private final Queue<Waiter> queue = new ArrayDeque<>();
     private int inProgress;
 
-    /** @param toHold given the number in progress, how many should wait briefly although there is room */
-    Admission(Timers timers, int limit, IntUnaryOperator toHold) {
+    /**
+     * @param hasRoom given the number in progress, whether the cluster can take another
+     * @param toHold given the same, how many should wait briefly although there is room
+     */
+    Admission(Timers timers, int limit, IntPredicate hasRoom, IntUnaryOperator toHold) {
+        this.hasRoom = hasRoom;
         this.toHold = toHold;
         this.timers = timers;
         this.limit = limit;
@@ -33,7 +39,7 @@ final class Admission {
 
     /** If the result completes normally, the caller must {@link #leave}. */
     CompletableFuture<Void> enter(long deadline) {
-        if (inProgress < limit && queue.isEmpty() && toHold.applyAsInt(inProgress) == 0) {
+        if (queue.isEmpty() && isOpen() && toHold.applyAsInt(inProgress) == 0) {
             inProgress++;
             return CompletableFuture.completedFuture(null);
         }
@@ -56,7 +62,7 @@ final class Admission {
 
     /** Apart from {@link #leave}, so that a run of transactions that fail at once does not recurse. */
     void admit() {
-        while (inProgress < limit && !queue.isEmpty() && !isHeld(queue.element())) {
+        while (!queue.isEmpty() && isOpen() && !isHeld(queue.element())) {
             inProgress++;
             queue.remove().admitted.complete(null);
         }
@@ -66,6 +72,10 @@ final class Admission {
         while (!queue.isEmpty()) {
             queue.remove().admitted.completeExceptionally(Calls.closedError());
         }
+    }
+
+    private boolean isOpen() {
+        return inProgress < limit && hasRoom.test(inProgress);
     }
 
     /** Holding back must not use up a short timeout. */

@@ -32,6 +32,7 @@ final class Calls {
 
     private static final int GOODBYE_MILLIS = 1000;
 
+    final Congestion congestion = new Congestion();
     private final Timers timers;
     private final Peers peers;
     private final Router router;
@@ -159,6 +160,9 @@ final class Calls {
             case OK, CONFLICT, ROLLED_BACK, UNDECIDED, TOO_OLD, NOT_PENDING -> {
                 cancel(call);
                 backoff.answered();
+                if (!call.request.hasTurn()) {
+                    congestion.answered(timers.now() - call.sentAt, pending.size());
+                }
                 call.answered.accept(response);
             }
             case INVALID, FORBIDDEN, UNSUPPORTED, UNRECOGNIZED ->

@@ -5,6 +5,7 @@ import io.lhstore.transport.PacedLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 
 /**
@@ -19,6 +20,7 @@ public final class NodeLoop extends PacedLoop {
     private Runnable flush = () -> {};
     private LongConsumer turnNanos = nanos -> {};
     private BooleanSupplier hurried = () -> false;
+    private IntSupplier clients = () -> 0;
 
     public NodeLoop() {
         super(ThreadPriority.LOOP.threads(new DefaultThreadFactory("lhstore-loop", true)));
@@ -48,22 +50,24 @@ public final class NodeLoop extends PacedLoop {
         }
     }
 
+    /** Before the first turn. */
+    public void countClientsWith(IntSupplier clients) {
+        this.clients = clients;
+    }
+
     /** Complete it, from any thread, to stop the node. */
     public CompletableFuture<Void> stopped() {
         return stopped;
     }
 
-    /** From this loop's thread. */
-    public boolean isHurried() {
-        return hurried.getAsBoolean();
+    @Override
+    protected boolean servesCrowd() {
+        return clients.getAsInt() >= CROWD && !hurried.getAsBoolean();
     }
 
     @Override
     protected void endTurn() {
         guard(flush);
-        if (isHurried()) {
-            hurry();
-        }
     }
 
     @Override

@@ -206,7 +206,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (owner == null) {
             network.deliver(number, frame);
         } else {
-            owner.arrived(this, frame);
+            owner.arrived(this, frame, decoder.lastFrameBytes());
         }
     }
 

@@ -48,6 +48,7 @@ public final class NettyNetwork implements Network {
         this.requestNanos = requestNanos;
         this.traffic = new Traffic(config.bufferBytes());
         this.seats = new Seats(config.maxConnections(), Seats.openFileLimit(), traffic);
+        loop.countClientsWith(seats::clients);
         socketThreads = new SocketThreads(
                 loop,
                 (frame, connection) -> deliver(connection, frame),

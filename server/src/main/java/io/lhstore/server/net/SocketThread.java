@@ -15,11 +15,13 @@ import java.util.function.ObjLongConsumer;
 
 /**
  * Reads, decodes, encodes and writes for a share of a crowd of clients, whose frames carry so little that the system
- * calls cost more than the requests. It and the node's loop hand each other one batch a turn.
+ * calls cost more than the requests. It and the node's loop hand each other batches.
  */
 final class SocketThread extends PacedLoop {
     /** Beyond this many bytes that the node's loop has not taken, this thread waits, and so do its clients. */
     private static final int BACKLOG_BYTES = 2 << 20;
+    /** The node's loop starts on this many while the rest are being read. */
+    private static final int BATCH_FRAMES = 32;
     /** What a parsed frame takes beside its bytes. */
     private static final int FRAME_OVERHEAD_BYTES = 256;
 
@@ -54,13 +56,18 @@ final class SocketThread extends PacedLoop {
     }
 
     /** From this thread. */
-    void arrived(Connection connection, Frame frame) {
+    void arrived(Connection connection, Frame frame, int bytes) {
         beginTurn();
         arrived.add(new Parcel(connection, frame));
-        arrivedBytes += FRAME_OVERHEAD_BYTES + frame.getSerializedSize();
-        if (arrivedBytes >= BACKLOG_BYTES / 4) {
+        arrivedBytes += FRAME_OVERHEAD_BYTES + bytes;
+        if (arrivedBytes >= BACKLOG_BYTES / 4 || arrived.size() >= BATCH_FRAMES) {
             endTurn();
         }
+    }
+
+    @Override
+    protected boolean servesCrowd() {
+        return true;
     }
 
     @Override
@@ -99,7 +106,7 @@ final class SocketThread extends PacedLoop {
     }
 
     /** From the node's loop. */
-    void sendReplies(boolean hurried) {
+    void sendReplies() {
         if (replies.isEmpty()) {
             return;
         }
@@ -107,9 +114,6 @@ final class SocketThread extends PacedLoop {
         replies = new ArrayList<>(batch.size());
         execute(() -> {
             beginTurn();
-            if (hurried) {
-                hurry();
-            }
             batch.forEach(parcel -> parcel.connection.sendCounted(parcel.frame));
         });
     }

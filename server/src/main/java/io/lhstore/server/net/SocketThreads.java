@@ -2,6 +2,7 @@ package io.lhstore.server.net;
 
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.server.loop.NodeLoop;
+import io.lhstore.transport.PacedLoop;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
@@ -15,13 +16,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class SocketThreads {
     static final int REVIEW_MILLIS = 100;
-    /** Fewer clients than this send full frames, whose system calls cost little. */
-    static final int CROWD = 32;
 
     // In cores, by processor time, so that a machine with none to spare starts no threads.
-    private static final double LOOP_BUSY = 0.55;
+    private static final double LOOP_BUSY = 0.75;
     private static final double THREAD_BUSY = 0.7;
-    private static final double EASY = 0.4;
+    private static final double EASY = 0.5;
     private static final int CALM_REVIEWS = 20;
     private static final ThreadMXBean CPU = ManagementFactory.getThreadMXBean();
 
@@ -54,9 +53,7 @@ final class SocketThreads {
     }
 
     void sendReplies() {
-        for (SocketThread thread : started) {
-            thread.sendReplies(loop.isHurried());
-        }
+        started.forEach(SocketThread::sendReplies);
     }
 
     /** From the node's loop. */
@@ -76,8 +73,8 @@ final class SocketThreads {
         int count = inUse.size();
         boolean busy = count == 0 ? loopLoad > LOOP_BUSY : threadLoad > THREAD_BUSY * count;
         boolean calm = count == 1 ? loopLoad + threadLoad < EASY : threadLoad < EASY * (count - 1);
-        calmReviews = count > 0 && (calm || clients < CROWD) ? calmReviews + 1 : 0;
-        if (busy && clients >= CROWD && count < most) {
+        calmReviews = count > 0 && (calm || clients < PacedLoop.CROWD) ? calmReviews + 1 : 0;
+        if (busy && clients >= PacedLoop.CROWD && count < most) {
             use(count + 1);
         } else if (calmReviews >= CALM_REVIEWS) {
             use(count - 1);
