@@ -94,7 +94,8 @@ final class Scale {
         world.run(SECOND);
         out.accept("idle: %d frames a second from each node"
                 .formatted(nodeFrames / cluster.hosts().size()));
-        crawl("all wake at peak", PEAK_PER_NODE, SECOND / 2);
+        crawl("all wake at peak", PEAK_PER_NODE, SECOND);
+        // Secondary commits linger for up to a second, so only now do as many go out as are left for later.
         crawl("peak", PEAK_PER_NODE, SECOND / 2);
         Violation.unless(sum(Statistics::refusedThird) == 0, () -> "P4: a third forward was refused without faults");
 

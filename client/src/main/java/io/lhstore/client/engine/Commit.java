@@ -10,6 +10,7 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,9 @@ final class Commit {
 
     /** No key that is locked so far was read at a higher snapshot. */
     private long highestRead;
+
+    /** The keys whose leaders are in no hurry for their commits. */
+    private final BitSet mayLinger = new BitSet();
 
     Commit(Engine engine, long start, Writes writes, Turns turns, long deadline, Mishap mishap) {
         this.engine = engine;
@@ -156,6 +160,7 @@ final class Commit {
                 // A leader that can't tell says nothing.
                 highestRead =
                         Math.max(highestRead, response.getTimestamp() == 0 ? Long.MAX_VALUE : response.getTimestamp());
+                mayLinger.set(index, response.getMayLinger());
                 yield null;
             }
             case CONFLICT, ROLLED_BACK -> {
@@ -231,8 +236,7 @@ final class Commit {
                         i -> Engine.request(key(i + 1), start).setCommit(secondary));
             } else {
                 for (int i = 1; i < writes.size(); i++) {
-                    boolean awaited = turns.ticketFor(key(i)) != 0;
-                    engine.calls.post(Engine.request(key(i), start).setCommit(secondary), awaited);
+                    engine.calls.post(Engine.request(key(i), start).setCommit(secondary), !mayLinger.get(i));
                 }
             }
         }

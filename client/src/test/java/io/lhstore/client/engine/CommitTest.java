@@ -47,8 +47,6 @@ class CommitTest {
 
         script.answer(primary, Code.OK);
         assertThat(commit).isCompletedWithValue(timestamp);
-        script.expect();
-        script.pass(1);
         assertThat(script.expectOne("1 secondary bb").request().getCommit().getCommit())
                 .isEqualTo(timestamp);
     }

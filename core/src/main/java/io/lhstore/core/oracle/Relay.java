@@ -2,7 +2,9 @@ package io.lhstore.core.oracle;
 
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Counter;
+import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Request;
@@ -15,8 +17,15 @@ public final class Relay {
     /** For a dedicated relay, so that the oracle's load depends on the round trip and not on how fast relays turn. */
     private static final int MOST_IN_FLIGHT = 2;
 
+    /** A preview costs a frame. That is worth a round trip until so many clients ask that frames are what they wait for. */
+    private static final int PREVIEWS_PER_TICK = 20;
+
+    private record Asker(Call call, boolean preview) {}
+
     private final Context context;
-    private List<Call> calls = new ArrayList<>();
+    private final Period tick;
+    private int previewsLeft;
+    private List<Asker> calls = new ArrayList<>();
     private int count;
     private int inFlight;
     private long oldestOpen;
@@ -24,6 +33,7 @@ public final class Relay {
 
     public Relay(Context context) {
         this.context = context;
+        tick = context.every(Setting.TICK_MILLIS);
     }
 
     public void serve(Call call) {
@@ -31,9 +41,13 @@ public final class Relay {
         if (count + count(call) > Limits.TIMESTAMP_BATCH) {
             send();
         }
-        calls.add(call);
+        if (tick.isDue()) {
+            previewsLeft = PREVIEWS_PER_TICK;
+        }
+        Asker asker = new Asker(call, call.request().getTimestamps().getPreview() && previewsLeft-- > 0);
+        calls.add(asker);
         count += count(call);
-        preview |= wantsPreview(call);
+        preview |= asker.preview;
         long open = call.request().getTimestamps().getOldestOpen();
         if (open > 0 && (oldestOpen == 0 || open < oldestOpen)) {
             oldestOpen = open;
@@ -56,7 +70,7 @@ public final class Relay {
             return;
         }
         inFlight++;
-        List<Call> batch = calls;
+        List<Asker> batch = calls;
         Request combined = Request.newBuilder()
                 .setTimestamps(Request.Timestamps.newBuilder()
                         .setCount(count)
@@ -73,19 +87,16 @@ public final class Relay {
         preview = false;
     }
 
-    private static void share(List<Call> batch, Response answer) {
+    private static void share(List<Asker> batch, Response answer) {
         long next = answer.getTimestamp();
-        for (Call call : batch) {
-            if (answer.getCode() != Response.Code.PREVIEW || wantsPreview(call)) {
+        for (Asker asker : batch) {
+            Call call = asker.call;
+            if (answer.getCode() != Response.Code.PREVIEW || asker.preview) {
                 Response.Builder part = answer.toBuilder().clearForwards();
                 call.reply(answer.getTimestamp() == 0 ? part : part.setTimestamp(next));
             }
             next += count(call);
         }
-    }
-
-    private static boolean wantsPreview(Call call) {
-        return call.request().getTimestamps().getPreview();
     }
 
     private static int count(Call call) {

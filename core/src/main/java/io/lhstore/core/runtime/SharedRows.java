@@ -21,6 +21,7 @@ public final class SharedRows {
     /** Enough to spread the cost of a hand-off, and few enough to keep a cold disk's queue busy. */
     private static final int READS_PER_TASK = 8;
 
+    private static final int BYTES_AT_ONCE = 32 << 10;
     private static final int ROW_OVERHEAD_BYTES = 64;
 
     private final Environment environment;
@@ -31,6 +32,7 @@ public final class SharedRows {
     private List<Runnable> afterChanges = new ArrayList<>();
     private long changeBytes;
     private long writingBytes;
+    private long bytesAtOnce;
     private boolean awaited;
     private int unfinishedReads;
 
@@ -85,9 +87,13 @@ public final class SharedRows {
         };
     }
 
-    /** See {@link Rows#readAtOnce}. */
+    /** See {@link Rows#readAtOnce}. A pass of the loop that has much to read leaves the rest to the reading threads. */
     public Rows.@Nullable Answer readAtOnce(ByteString key, long before) {
-        return environment.rows().readAtOnce(key, before);
+        Rows.Answer answer = bytesAtOnce < BYTES_AT_ONCE ? environment.rows().readAtOnce(key, before) : null;
+        if (answer != null && answer.version() != null) {
+            bytesAtOnce += answer.version().bytes();
+        }
+        return answer;
     }
 
     private void enqueue(Function<Rows, Fetched> read) {
@@ -122,6 +128,7 @@ public final class SharedRows {
     }
 
     public void flush() {
+        bytesAtOnce = 0;
         if (awaited || changeBytes >= batchBytes) {
             startWrite();
         }

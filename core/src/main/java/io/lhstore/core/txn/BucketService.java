@@ -40,9 +40,9 @@ public final class BucketService implements Service {
         jobs = new BucketJobs(bucket, tenure, shared.dispatcher, command -> cells.proposals.add(command, null));
         gets = new Gets(tenure, cells, lease, marks);
         scans = new Scans(tenure, cells, lease, marks, shared.bulk, bucket.range());
-        prewrites = new Prewrites(tenure, cells, lease, marks, jobs);
-        primaries = new Primaries(tenure, cells);
         resolver = new Resolver(tenure, cells);
+        prewrites = new Prewrites(tenure, cells, lease, marks, jobs, resolver);
+        primaries = new Primaries(tenure, cells);
         sweep = context.every(Setting.LOCK_PATIENCE_MILLIS);
     }
 
@@ -81,7 +81,7 @@ public final class BucketService implements Service {
         if (sweep.isDue()) {
             resolver.sweep();
             jobs.tick();
-            primaries.forgetSilentOwners();
+            primaries.sweep();
             cells.raiseFence(context.layout.fence());
         }
     }

@@ -74,6 +74,11 @@ final class Cell {
         return lock == null ? 0 : lock.getLock();
     }
 
+    /** Whether it has a lock that is decided at another key. */
+    boolean isSecondary() {
+        return lock != null && !lock.getPrimary().equals(key);
+    }
+
     boolean isLockedBy(long start) {
         return lock != null && lock.getStart() == start;
     }

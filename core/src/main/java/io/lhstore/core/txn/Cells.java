@@ -37,6 +37,7 @@ final class Cells {
     /** Bounds what earlier tenures wrote, which {@link #recentWrites} may not have seen. */
     private final long inherited;
 
+    private Consumer<Cell> onWanted = _ -> {};
     private long fence;
     private long lastLockNumber;
 
@@ -46,7 +47,7 @@ final class Cells {
         this.recentWrites = recentWrites;
         context = tenure.context();
         proposals = new Proposals(tenure, this::shareBytes, this::tidy);
-        turns = new Turns(context, this::tidy);
+        turns = new Turns(context, this::want, this::tidy);
         inherited = bucket.newest();
         fence = bucket.fence();
         for (Command lock : bucket.locks()) {
@@ -140,10 +141,14 @@ final class Cells {
         }
     }
 
+    boolean isObserved(Cell cell) {
+        return bucket.pending().concerns(cell.key);
+    }
+
     /** With {@code deciding}, this is the primary, and nobody may rely on the commit until it is applied. */
     Batch commit(Cell cell, long commit, boolean deciding) {
         Command lock = Objects.requireNonNull(cell.lock);
-        if (bucket.pending().concerns(cell.key)) {
+        if (isObserved(cell)) {
             // A worker waits for the notification that applying it will make.
             proposals.hurry();
         }
@@ -163,7 +168,19 @@ final class Cells {
             cell.lockWaiters = new Waiters();
         }
         cell.lockWaiters.add(call, action);
-        cell.wanted = true;
+        want(cell);
+    }
+
+    void onWanted(Consumer<Cell> listener) {
+        onWanted = listener;
+    }
+
+    /** Somebody is held up by the key's lock, if it has one. */
+    void want(Cell cell) {
+        if (cell.lock != null && !cell.wanted) {
+            cell.wanted = true;
+            onWanted.accept(cell);
+        }
     }
 
     private Batch conclude(

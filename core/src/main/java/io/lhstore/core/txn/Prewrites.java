@@ -1,5 +1,7 @@
 package io.lhstore.core.txn;
 
+import com.google.protobuf.ByteString;
+import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.observe.BucketJobs;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
@@ -10,22 +12,28 @@ import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
+import org.jspecify.annotations.Nullable;
 
 /** Takes locks. A writer never waits for another: it is refused, so there are no deadlocks. */
 final class Prewrites {
+    /** Locks that stay longer than they need to must not fill the memory for locks. */
+    private static final int SMALL_LOCK_BYTES = 16 << 10;
+
     private final Tenure tenure;
     private final Context context;
     private final Cells cells;
     private final Lease lease;
     private final ReadMarks marks;
+    private final Resolver resolver;
     private final BucketJobs jobs;
     private final long unappliedLimit;
 
-    Prewrites(Tenure tenure, Cells cells, Lease lease, ReadMarks marks, BucketJobs jobs) {
+    Prewrites(Tenure tenure, Cells cells, Lease lease, ReadMarks marks, BucketJobs jobs, Resolver resolver) {
         this.tenure = tenure;
         this.cells = cells;
         this.lease = lease;
         this.marks = marks;
+        this.resolver = resolver;
         this.jobs = jobs;
         context = tenure.context();
         unappliedLimit = context.settings.get(Setting.BACKLOG_BYTES) / 2;
@@ -34,12 +42,25 @@ final class Prewrites {
     void serve(Call call) {
         context.count(Counter.PREWRITES);
         context.hotRows.writes().count(call.request().getKey());
-        if (isAdmitted(call)) {
-            Cell cell = cells.obtain(call.request().getKey());
+        if (!isAdmitted(call)) {
+            return;
+        }
+        Cell cell = cells.obtain(call.request().getKey());
+        if (cell.blocks(call.request().getTimestamp()) && resolver.chases(cell)) {
+            // The lock may be all that is left of a transaction that committed before this one began.
+            resolver.askOnce(
+                    cell, () -> attempt(call, cells.obtain(call.request().getKey())));
+        } else {
+            attempt(call, cell);
+        }
+    }
+
+    private void attempt(Call call, Cell cell) {
+        if (!call.isAnswered()) {
             attempt(call, cell, false);
-            if (cell.lock == null) {
-                cells.tidy(cell);
-            }
+        }
+        if (cell.lock == null) {
+            cells.tidy(cell);
         }
     }
 
@@ -81,7 +102,7 @@ final class Prewrites {
         } else if (SafePoint.refuses(call, Math.max(cells.fence(), context.safePoint()), context)) {
             return;
         } else if (conflictsInMemory(cell, request)) {
-            cell.wanted |= cell.lock != null;
+            cells.want(cell);
             cells.proposals.afterApplied(cell.lastBatch, call, () -> refuse(call));
         } else if (!rowsAgree && cells.mayHaveChangedSince(cell.key, start)) {
             context.count(Counter.DISK_CONFLICT_CHECKS);
@@ -103,8 +124,19 @@ final class Prewrites {
     }
 
     private void locked(Call call) {
-        call.reply(
-                Response.newBuilder().setTimestamp(marks.highest(call.request().getKey())));
+        ByteString key = call.request().getKey();
+        call.reply(Response.newBuilder().setTimestamp(marks.highest(key)).setMayLinger(mayLinger(cells.find(key))));
+    }
+
+    /** Whether the commit of this lock is in no hurry, so that it need not cause a frame. */
+    private boolean mayLinger(@Nullable Cell cell) {
+        return cell != null
+                && cell.lock != null
+                && resolver.chases(cell)
+                && !cell.wanted
+                && cell.turns == null
+                && !cells.isObserved(cell)
+                && Bucket.bytesOf(cell.lock) <= SMALL_LOCK_BYTES;
     }
 
     private static boolean conflictsInMemory(Cell cell, Request request) {

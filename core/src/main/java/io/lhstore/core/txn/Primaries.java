@@ -11,6 +11,8 @@ import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
  * Decides transactions at their primary key, and tells what was decided. An outcome is told only once its entry is
@@ -25,6 +27,9 @@ final class Primaries {
     /** By start timestamp. An owner may be heard before its primary lock arrives. */
     private final Long2LongMap renewedAt = new Long2LongOpenHashMap();
 
+    /** Checks that wait for a decision, by start timestamp, until the next sweep at most. */
+    private Map<Long, Waiters> undecided = new LinkedHashMap<>();
+
     Primaries(Tenure tenure, Cells cells) {
         this.cells = cells;
         context = tenure.context();
@@ -37,24 +42,31 @@ final class Primaries {
         call.reply(Code.OK);
     }
 
-    void forgetSilentOwners() {
+    void sweep() {
+        Map<Long, Waiters> waited = undecided;
+        undecided = new LinkedHashMap<>();
+        waited.values().forEach(Waiters::release);
         renewedAt.values().removeIf((long at) -> context.now() - at > expiryMillis);
     }
 
     /** Serves a primary's commit, or a check. */
     void serve(Call call) {
+        serve(call, call.request().getCheck().getWait());
+    }
+
+    private void serve(Call call, boolean mayWait) {
         Cell cell = cells.obtain(call.request().getKey());
-        attempt(call, cell, false);
+        attempt(call, cell, false, mayWait);
         if (cell.isIdle()) {
             cells.tidy(cell);
         }
     }
 
-    private void attempt(Call call, Cell cell, boolean notInRows) {
+    private void attempt(Call call, Cell cell, boolean notInRows, boolean mayWait) {
         long start = call.request().getTimestamp();
         if (cell.isLockedBy(start)) {
             if (!refusesInDoubt(call)) {
-                decideLocked(call, cell);
+                decideLocked(call, cell, mayWait);
             }
             return;
         }
@@ -65,13 +77,13 @@ final class Primaries {
             context.count(Counter.DISK_OUTCOME_CHECKS);
             cells.readPinned(cell, call, rows -> rows.outcome(cell.key, start), outcome -> {
                 if (outcome == Rows.NO_OUTCOME) {
-                    attempt(call, cell, true);
+                    attempt(call, cell, true, mayWait);
                 } else {
                     tell(call, Batch.PAST, outcome);
                 }
             });
         } else if (!SafePoint.refuses(call, context.safePoint(), context) && !refusesInDoubt(call)) {
-            decideAbsent(call, cell);
+            decideAbsent(call, cell, mayWait);
         }
     }
 
@@ -84,9 +96,9 @@ final class Primaries {
         return call.isAnswered();
     }
 
-    private void decideLocked(Call call, Cell cell) {
+    private void decideLocked(Call call, Cell cell, boolean mayWait) {
         Request request = call.request();
-        if (cell.lock == null || !cell.lock.getPrimary().equals(cell.key)) {
+        if (cell.isSecondary()) {
             call.reply(Code.INVALID, "this key is not the transaction's primary");
         } else if (request.hasCommit()) {
             context.count(Counter.COMMITS);
@@ -94,18 +106,21 @@ final class Primaries {
             long commit = request.getCommit().getCommit();
             Turns.offerSpare(cell, request.getCommit());
             tell(call, cells.commit(cell, commit, true), commit);
+            decided(request.getTimestamp());
         } else if (request.getCheck().getAbort() == Request.Check.Abort.ALWAYS) {
             abort(call, cell);
         } else if (isSilent(request.getTimestamp(), cell.lockedAt)) {
             context.count(Counter.LOCKS_EXPIRED);
             abort(call, cell);
+        } else if (mayWait) {
+            awaitDecision(call);
         } else {
             cells.proposals.afterApplied(cell.lockBatch, call, () -> call.reply(Code.UNDECIDED));
         }
     }
 
     /** Prewrites go out in parallel, so a missing primary lock may only be late. */
-    private void decideAbsent(Call call, Cell cell) {
+    private void decideAbsent(Call call, Cell cell, boolean mayWait) {
         Request request = call.request();
         Request.Check.Abort rule = request.hasCommit()
                 ? Request.Check.Abort.ALWAYS
@@ -114,8 +129,23 @@ final class Primaries {
                 || (rule == Request.Check.Abort.IF_EXPIRED_OR_ABSENT
                         && isSilent(request.getTimestamp(), servingSince))) {
             abort(call, cell);
+        } else if (mayWait) {
+            awaitDecision(call);
         } else {
             call.reply(Code.UNDECIDED);
+        }
+    }
+
+    private void awaitDecision(Call call) {
+        undecided
+                .computeIfAbsent(call.request().getTimestamp(), _ -> new Waiters())
+                .add(call, () -> serve(call, false));
+    }
+
+    private void decided(long start) {
+        Waiters waiters = undecided.remove(start);
+        if (waiters != null) {
+            waiters.release();
         }
     }
 
@@ -125,6 +155,7 @@ final class Primaries {
 
     private void abort(Call call, Cell cell) {
         tell(call, cells.rollBack(cell, call.request().getTimestamp(), true), Rows.ROLLED_BACK);
+        decided(call.request().getTimestamp());
     }
 
     private void tell(Call call, Batch batch, long outcome) {

@@ -8,16 +8,23 @@ import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /**
- * Finds locks that have stayed too long, asks their primaries, and rolls them forward or back. A transaction is asked
- * about once at a time, however many of its locks are here and however many wait for them.
+ * Finds locks that are in somebody's way or have stayed too long, asks their primaries, and rolls them forward or back.
+ * A transaction is asked about once at a time, however many of its locks are here and however many wait for them.
+ *
+ * <p>A client may keep a secondary's commit until it has another request for this node. So a secondary lock is asked
+ * about as soon as it is wanted, and the primary holds the question until it has decided.
  */
 final class Resolver {
+    private static final int FEATURE_LEVEL = 2;
+
     private final Tenure tenure;
     private final Context context;
     private final Cells cells;
@@ -25,7 +32,7 @@ final class Resolver {
     private final long expiryMillis;
 
     /** By start timestamp. */
-    private final Map<Long, List<Cell>> asking = new HashMap<>();
+    private final Map<Long, Set<Cell>> asking = new HashMap<>();
 
     Resolver(Tenure tenure, Cells cells) {
         this.tenure = tenure;
@@ -33,23 +40,39 @@ final class Resolver {
         context = tenure.context();
         patienceMillis = context.settings.get(Setting.LOCK_PATIENCE_MILLIS);
         expiryMillis = context.settings.get(Setting.LOCK_EXPIRY_MILLIS);
+        cells.onWanted(this::chase);
+    }
+
+    /** Whether the key's lock would be settled within a round trip of being wanted, with no word from its owner. */
+    boolean chases(Cell cell) {
+        return cell.isSecondary() && context.layout.featureLevel() >= FEATURE_LEVEL;
+    }
+
+    private void chase(Cell cell) {
+        if (chases(cell)) {
+            ask(cell);
+        }
+    }
+
+    /** For a writer, which must not wait for another: settles the lock if it has been decided, and then goes on. */
+    void askOnce(Cell cell, Runnable then) {
+        long start = Objects.requireNonNull(cell.lock).getStart();
+        check(cell, false, answer -> {
+            settle(cell, start, answer);
+            then.run();
+        });
     }
 
     void sweep() {
-        Map<Long, List<Cell>> found = new HashMap<>();
         for (Cell cell : cells.all()) {
             if (cell.lockWaiters != null) {
                 cell.lockWaiters.dropAnswered();
             }
             Turns.dropAnswered(cell);
-            Command lock = cell.lock;
-            long age = context.now() - cell.lockedAt;
-            if (lock != null && isDue(cell, age) && !asking.containsKey(lock.getStart())) {
-                cell.askedAt = context.now();
-                found.computeIfAbsent(lock.getStart(), _ -> ask(lock, age)).add(cell);
+            if (cell.lock != null && isDue(cell, context.now() - cell.lockedAt)) {
+                ask(cell);
             }
         }
-        asking.putAll(found);
     }
 
     /**
@@ -64,33 +87,46 @@ final class Resolver {
         return age >= expiryMillis && context.now() - cell.askedAt >= Math.min(overdueWhenAsked, expiryMillis);
     }
 
-    /** Returns the list of the cells that the answer will settle. */
-    private List<Cell> ask(Command lock, long age) {
+    private void ask(Cell cell) {
+        long start = Objects.requireNonNull(cell.lock).getStart();
+        cell.askedAt = context.now();
+        Set<Cell> locked = asking.computeIfAbsent(start, _ -> new LinkedHashSet<>());
+        if (locked.isEmpty()) {
+            boolean wait = cell.wanted && chases(cell);
+            check(cell, wait, answer -> answered(start, wait, answer));
+        }
+        locked.add(cell);
+    }
+
+    private void answered(long start, boolean waited, Response.Builder answer) {
+        for (Cell cell : Objects.requireNonNull(asking.remove(start))) {
+            settle(cell, start, answer);
+            if (waited && answer.getCode() == Code.UNDECIDED && cell.isLockedBy(start) && cell.wanted) {
+                chase(cell);
+            }
+        }
+    }
+
+    private void check(Cell cell, boolean wait, Consumer<Response.Builder> answer) {
+        Command lock = Objects.requireNonNull(cell.lock);
+        boolean expired = context.now() - cell.lockedAt >= expiryMillis;
         Request check = Request.newBuilder()
                 .setKey(lock.getPrimary())
                 .setTimestamp(lock.getStart())
                 .setCheck(Request.Check.newBuilder()
-                        .setAbort(
-                                age >= expiryMillis
-                                        ? Request.Check.Abort.IF_EXPIRED_OR_ABSENT
-                                        : Request.Check.Abort.IF_EXPIRED))
+                        .setAbort(expired ? Request.Check.Abort.IF_EXPIRED_OR_ABSENT : Request.Check.Abort.IF_EXPIRED)
+                        .setWait(wait))
                 .build();
-        List<Cell> locked = new ArrayList<>();
-        context.questions.add(
-                new Context.Question(check, tenure.whileLasting(answer -> settle(lock.getStart(), locked, answer))));
-        return locked;
+        context.questions.add(new Context.Question(check, tenure.whileLasting(answer)));
     }
 
-    private void settle(long start, List<Cell> locked, Response.Builder answer) {
-        asking.remove(start);
-        for (Cell cell : locked) {
-            if (cell.isLockedBy(start) && answer.getCode() == Code.OK) {
-                context.count(Counter.LOCKS_ROLLED_FORWARD);
-                cells.commit(cell, answer.getTimestamp(), false);
-            } else if (cell.isLockedBy(start) && answer.getCode() == Code.ROLLED_BACK) {
-                context.count(Counter.LOCKS_ROLLED_BACK);
-                cells.rollBack(cell, start, false);
-            }
+    private void settle(Cell cell, long start, Response.Builder answer) {
+        if (cell.isLockedBy(start) && answer.getCode() == Code.OK) {
+            context.count(Counter.LOCKS_ROLLED_FORWARD);
+            cells.commit(cell, answer.getTimestamp(), false);
+        } else if (cell.isLockedBy(start) && answer.getCode() == Code.ROLLED_BACK) {
+            context.count(Counter.LOCKS_ROLLED_BACK);
+            cells.rollBack(cell, start, false);
         }
     }
 }

@@ -82,6 +82,9 @@ public final class Scans {
         for (Cell cell : cells.all()) {
             boolean blocks = cell.blocks(request.getTimestamp()) && cell.lockNumber() <= lastLock;
             if ((blocks || cell.outcomes != null) && isWithin(request, cell.key)) {
+                if (blocks) {
+                    cells.want(cell);
+                }
                 if (blocks
                         && request.getScan().getFilter().getSkipUndecided()
                         && context.now() - cell.lockedAt > UNDECIDED_MILLIS) {

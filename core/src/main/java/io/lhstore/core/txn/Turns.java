@@ -35,11 +35,13 @@ final class Turns {
     private static final int LONG_QUEUE = 2;
 
     private final Context context;
+    private final Consumer<Cell> onWanted;
     private final Consumer<Cell> onIdle;
     private final long turnMillis;
     private final List<Cell> contended = new ArrayList<>();
 
-    Turns(Context context, Consumer<Cell> onIdle) {
+    Turns(Context context, Consumer<Cell> onWanted, Consumer<Cell> onIdle) {
+        this.onWanted = onWanted;
         this.context = context;
         this.onIdle = onIdle;
         turnMillis = context.settings.get(Setting.TURN_MILLIS);
@@ -67,7 +69,7 @@ final class Turns {
                 context.hotRows.conflicts().count(cell.key);
             }
             queue.waiting.put(ticket, new Waiter(call, queue.grant));
-            cell.wanted |= cell.lock != null;
+            onWanted.accept(cell);
         }
         grant(cell, queue);
     }
