@@ -255,7 +255,12 @@ public final class LocalCluster implements AutoCloseable {
 
     /** {@code kill -9}. Returns once the process is gone. */
     public void kill(int node) {
-        process(node).kill();
+        process(node).end(ProcessHandle::destroyForcibly);
+    }
+
+    /** SIGTERM, on which the node hands over what it leads. Returns once the process is gone. */
+    public void stop(int node) {
+        process(node).end(ProcessHandle::destroy);
     }
 
     public void pause(int node) {

@@ -1,5 +1,6 @@
 package io.lhstore.server;
 
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -107,10 +108,10 @@ final class NodeProcess {
         }
     }
 
-    /** {@code kill -9}, which is also the ordinary way to stop a node. Returns once its port and folder are free. */
-    void kill() {
+    /** Returns once its port and folder are free. */
+    void end(Consumer<ProcessHandle> signal) {
         running().ifPresent(process -> {
-            process.destroyForcibly();
+            signal.accept(process);
             awaitExit(process);
         });
     }

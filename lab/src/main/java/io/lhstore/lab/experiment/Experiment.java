@@ -35,6 +35,9 @@ abstract class Experiment implements Callable<Integer> {
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for every node.")
     private Map<String, String> settings = Map.of();
 
+    @Option(names = "--stores", paramLabel = "N", description = "Separate clients that share the load.")
+    private int clients = 2;
+
     @Option(names = "--seed", paramLabel = "N")
     private long seed = 1;
 
@@ -59,7 +62,7 @@ abstract class Experiment implements Callable<Integer> {
         Path folder = Files.createTempDirectory(parent, "lhstore-" + spec.name() + "-");
         var scorecard = new Scorecard(spec.commandLine().getOut());
         try (LocalCluster cluster = LocalCluster.at(folder).up(options);
-                Lab lab = new Lab(cluster, scorecard, seed)) {
+                Lab lab = new Lab(cluster, scorecard, clients, seed)) {
             conduct(lab);
             scorecard.note("the nodes counted " + lab.admin.status().counters());
             return scorecard.finish();

@@ -16,6 +16,8 @@ import picocli.CommandLine.Command;
             Growth.class,
             Steady.class,
             Failover.class,
+            Restarts.class,
+            LargeRow.class,
             Overload.class,
             LargeInputs.class,
             Fill.class,

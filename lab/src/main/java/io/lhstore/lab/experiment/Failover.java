@@ -15,7 +15,6 @@ import picocli.CommandLine.Option;
 /** {@code bin/lab failover}. */
 @Command(name = "failover", description = "Kills and pauses a bucket leader's node and the oracle's, at 70%% of peak.")
 public final class Failover extends AtPeak {
-    private static final double SHARE_OF_PEAK = 0.7;
     private static final int OUTAGE_SECONDS = 10;
 
     /** p99 counts as back from the first of this many good seconds in a row. */
@@ -69,11 +68,12 @@ public final class Failover extends AtPeak {
         lab.awaitRest();
         Measurement measured = lab.stop(load);
 
-        lab.score.atMost(
-                name + ": longest transaction, return included, ms",
-                measured.total().maxMillis(),
-                2000);
-        lab.score.atMost(name + ": p99 back within 50 ms after, s", recovery(measured.slice(struck, returned)), 5);
+        Measurement outage = measured.slice(struck, returned);
+        lab.score.atMost(name + ": longest transaction, ms", outage.total().maxMillis(), kill ? 1000 : 1500);
+        lab.score.atMost(name + ": p99 back within 50 ms after, s", recovery(outage), 3);
+        lab.score.report(
+                name + ": longest during its return, ms",
+                measured.slice(returned, measured.timeline().size()).total().maxMillis());
         lab.score.none(
                 name + ": failed or dropped",
                 measured.total().failed() + measured.total().dropped());

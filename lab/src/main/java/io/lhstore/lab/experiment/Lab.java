@@ -32,7 +32,6 @@ import java.util.stream.IntStream;
 
 /** A running cluster, and the things that several experiments do to it. Times are in seconds. */
 final class Lab implements AutoCloseable {
-    private static final int CLIENTS = 2;
     private static final int WARM_UP = 10;
     private static final int WARM_UP_CONCURRENCY = 512;
     private static final int NOTEWORTHY_MILLIS = 250;
@@ -51,11 +50,12 @@ final class Lab implements AutoCloseable {
     private final SplittableRandom seeds;
     private long ballastRows;
 
-    Lab(LocalCluster cluster, Scorecard score, long seed) {
+    Lab(LocalCluster cluster, Scorecard score, int clientCount, long seed) {
         this.cluster = cluster;
         this.score = score;
         seeds = new SplittableRandom(seed);
-        clients = Clients.connect(CLIENTS, () -> cluster.builder().connect());
+        clients = Clients.connect(clientCount, () -> cluster.builder().connect());
+        clients.introduce();
         operator = cluster.builder().connect();
         admin = operator.admin();
     }
