@@ -33,7 +33,11 @@ final class Elections {
     }
 
     boolean isDue() {
-        return host.now() >= campaignAt;
+        return host.now() >= campaignAt + (lastSignOfLeader() - leaderHeardAt);
+    }
+
+    private long lastSignOfLeader() {
+        return raft.leaderId() == 0 ? leaderHeardAt : raft.lastSignOf(raft.leaderId(), leaderHeardAt);
     }
 
     void makeDue() {
@@ -124,11 +128,17 @@ final class Elections {
     }
 
     void answerPreVote(int from, RaftMessage message) {
+        if (from == raft.leaderId() && message.getTerm() > raft.term()) {
+            // It has stepped down, which its node's beats don't say.
+            raft.forgetLeader();
+        }
         boolean hasLeader = raft.leading() != null
-                || (raft.leaderId() != 0 && host.now() - leaderHeardAt < tuning.electionMillis() / 2);
+                || (raft.leaderId() != 0 && host.now() - lastSignOfLeader() < tuning.electionMillis() / 2);
         if (hasLeader) {
             ignored = message;
             ignoredFrom = from;
+            // It may miss a leader that is only resting.
+            raft.repeatHeartbeat();
             return;
         }
         if (!message.getProven()) {

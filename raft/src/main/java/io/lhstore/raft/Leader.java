@@ -164,7 +164,7 @@ public final class Leader {
             follower.probing |= isSilent(follower);
             long sent = follower.sent;
             sendEntries(follower);
-            if (follower.sent == sent) {
+            if (follower.sent == sent && !needsNoHeartbeat(follower)) {
                 sendAppend(follower, List.of());
             }
         }
@@ -188,6 +188,35 @@ public final class Leader {
         return true;
     }
 
+    void repeatHeartbeat() {
+        for (Progress follower : followers) {
+            follower.toldCommit = -1;
+        }
+    }
+
+    boolean isIdle() {
+        return successor == null
+                && self.voter
+                && raft.isProven()
+                && confirmedRound == startedRound
+                && followers.stream().allMatch(this::needsNoHeartbeat);
+    }
+
+    boolean hasFollower(int node) {
+        return progress(node) != null;
+    }
+
+    /** A follower whose node beats needs one only for news. A large tail to drop is news. */
+    private boolean needsNoHeartbeat(Progress follower) {
+        return host.isBeating(follower.node)
+                && follower.answered
+                && follower.match.any == log.last()
+                && isHealthy(follower)
+                && follower.toldCommit == raft.commit()
+                && follower.toldHeir == heir
+                && log.offset(settled()) - follower.toldSettled <= MOST_HELD_BYTES;
+    }
+
     /** Returns false if this replica should stop leading. */
     boolean tick() {
         if (successor != null && host.now() > handOverDeadline) {
@@ -199,7 +228,7 @@ public final class Leader {
         List<Integer> fit = healthyVoters()
                 .filter(node -> node != self.node && host.isFit(node))
                 .toList();
-        heir = fit.isEmpty() ? 0 : host.chooseHeir(fit);
+        heir = host.chooseHeir(fit);
         heartbeat();
         if (!self.voter && isCurrent() && log.configurationIndex() <= raft.commit()) {
             voters.stream().max(Comparator.comparingLong(p -> p.match.any)).ifPresent(this::sendTakeOver);
@@ -362,6 +391,7 @@ public final class Leader {
             follower.sent = follower.match.any;
         }
         follower.sent = Math.max(follower.sent, follower.match.any);
+        follower.answered = follower.match.any == follower.sent;
         markIfUnproven(follower, message.getBoot(), message.getProven());
         advanceCommit();
     }
@@ -494,6 +524,11 @@ public final class Leader {
                 .setHeir(heir)
                 .addAllEntries(entries);
         follower.sent = previous + entries.size();
+        follower.heardAt = lastSignOf(follower);
+        follower.answered = false;
+        follower.toldCommit = append.getCommit();
+        follower.toldSettled = log.offset(append.getSettled());
+        follower.toldHeir = heir;
         host.send(follower.node, append.build());
     }
 
@@ -536,7 +571,11 @@ public final class Leader {
     }
 
     private boolean isSilent(Progress follower) {
-        return host.now() - follower.heardAt > 2 * raft.tuning().electionMillis();
+        return host.now() - lastSignOf(follower) > 2 * raft.tuning().electionMillis();
+    }
+
+    private long lastSignOf(Progress follower) {
+        return follower.answered ? raft.lastSignOf(follower.node, follower.heardAt) : follower.heardAt;
     }
 
     private @Nullable Progress progress(int node) {

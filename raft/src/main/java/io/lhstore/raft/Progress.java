@@ -33,6 +33,15 @@ final class Progress {
     /** It needs the entries after this one. If the log no longer has them, it needs a snapshot and holds nothing back. */
     long needsAfter;
 
+    /** What the last append told it. A commit index of -1 has it sent a heartbeat even if nothing is new. */
+    long toldCommit = -1;
+
+    long toldSettled;
+    int toldHeir;
+
+    /** It has answered all that it was sent, so its node's beats count as hearing from it. */
+    boolean answered;
+
     long heardAt;
     Standing standing = Standing.RESTARTED;
 

@@ -253,6 +253,27 @@ public final class Raft {
         trimTail();
     }
 
+    /** Whether ticks would do nothing, until it is called again or some node's beats begin or stop. */
+    public boolean isIdle() {
+        if (hollow) {
+            return leaderId == 0;
+        }
+        return log.oldest() == log.last()
+                && (leading != null ? leading.isIdle() : leaderId != 0 && host.isBeating(leaderId));
+    }
+
+    /** Whether it leads a group with a replica on that node, or follows that node. */
+    public boolean involves(int node) {
+        return leading != null ? leading.hasFollower(node) : leaderId == node;
+    }
+
+    /** Call every {@link Tuning#restMillis}, and then tick: a leader sends a heartbeat even if it has no news. */
+    public void repeatHeartbeat() {
+        if (leading != null) {
+            leading.repeatHeartbeat();
+        }
+    }
+
     /** Logs and sends what was proposed since the last call. */
     public void flush() {
         if (leading != null) {
@@ -315,7 +336,7 @@ public final class Raft {
                     leading.receive(from, message);
                 }
             }
-            case NEWER_TERM, PRE_VOTE, PRE_VOTED, UNRECOGNIZED -> {}
+            case NEWER_TERM, BEAT, PRE_VOTE, PRE_VOTED, UNRECOGNIZED -> {}
         }
     }
 
@@ -341,6 +362,11 @@ public final class Raft {
         vote = candidate;
         host.logVote(term, vote);
         return true;
+    }
+
+    /** When that node was last known alive: its beats stand in for its word in this group, but only for a rest. */
+    long lastSignOf(int node, long lastWordAt) {
+        return Math.clamp(host.beatHeardAt(node), lastWordAt, lastWordAt + tuning.restMillis());
     }
 
     void forgetLeader() {

@@ -28,7 +28,13 @@ public interface RaftHost {
     /** For about how many of the groups that this node leads {@link Leader#forEachLagging} names that one. */
     int groupsLaggingOn(int node);
 
-    /** Picks one of these followers to succeed this node in this group, so that its groups would be shared out evenly. */
+    /** When that node's beat was last heard, which says for all its groups that it is alive. Long ago if never. */
+    long beatHeardAt(int node);
+
+    /** Whether its beats are coming. When that changes, the groups that it is in must be ticked again. */
+    boolean isBeating(int node);
+
+    /** Picks one of these followers, or 0 of none, to succeed this node, so that its groups would be shared out evenly. */
     int chooseHeir(List<Integer> followers);
 
     /** Whether that node's disk is so full that it should be sent only what the group can't commit without it. */

@@ -75,7 +75,7 @@ final class RaftLog {
 
     /** The bytes of the entries after {@code from}, through {@code to}. */
     long bytes(long from, long to) {
-        return end(to) - end(from);
+        return offset(to) - offset(from);
     }
 
     /** The entries after {@code from}, through {@code to}. */
@@ -116,7 +116,7 @@ final class RaftLog {
     }
 
     void append(LogEntry entry) {
-        slots.add(new Slot(entry, end(last()) + entry.getSerializedSize()));
+        slots.add(new Slot(entry, offset(last()) + entry.getSerializedSize()));
         if (entry.hasConfiguration()) {
             configurations.put(last(), entry.getConfiguration());
         }
@@ -154,7 +154,7 @@ final class RaftLog {
         if (index > baseIndex) {
             spilled = spilled == null ? new SpilledRuns(baseIndex, baseTerm) : spilled;
             List<LogEntry> entries = entries(baseIndex, index);
-            spilled.add(baseIndex, entries, baseEnd, end(index), store.apply(entries));
+            spilled.add(baseIndex, entries, baseEnd, offset(index), store.apply(entries));
             moveBase(index);
         }
     }
@@ -175,7 +175,7 @@ final class RaftLog {
 
     private void moveBase(long index) {
         baseTerm = term(index);
-        baseEnd = end(index);
+        baseEnd = offset(index);
         slots.subList(0, (int) (index - baseIndex)).clear();
         baseIndex = index;
         if (configurations.size() > 1) {
@@ -189,7 +189,8 @@ final class RaftLog {
         return slots.get((int) (index - baseIndex - 1));
     }
 
-    private long end(long index) {
+    /** The bytes of all entries through this one, from some fixed point. */
+    long offset(long index) {
         if (index < baseIndex && spilled != null) {
             return spilled.offset(index);
         }

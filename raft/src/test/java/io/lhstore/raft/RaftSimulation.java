@@ -30,6 +30,7 @@ final class RaftSimulation {
     final SplittableRandom random;
     final Map<String, Integer> counts = new TreeMap<>();
 
+    boolean beatsAlways;
     private final boolean trustEveryDisk;
     private final List<SimulatedReplica> replicas = new ArrayList<>();
     private final List<Consumer<SimulatedReplica>> actions = new ArrayList<>();
@@ -83,6 +84,7 @@ final class RaftSimulation {
         sometimes(10, SimulatedReplica::checkpoint);
         sometimes(10, replica -> replica.raft.tail().halve());
         sometimes(40, SimulatedReplica::spill);
+        sometimes(1, replica -> beatsAlways = random.nextInt(4) == 0);
         sometimes(6, replica -> replica.raft.lose(random.nextInt(replicas.size()) + 1));
         sometimes(10, this::discardIfRemoved);
         sometimes(20, replica -> take(network, network.size()));
@@ -107,6 +109,7 @@ final class RaftSimulation {
     }
 
     private void heal() {
+        beatsAlways = false;
         cutOff = 0;
         replicas.forEach(replica -> replica.fit = true);
         long before = lastApplied();

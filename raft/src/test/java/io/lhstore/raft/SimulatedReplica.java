@@ -231,7 +231,18 @@ final class SimulatedReplica implements RaftHost {
 
     @Override
     public int chooseHeir(List<Integer> followers) {
-        return followers.getFirst();
+        return followers.isEmpty() ? 0 : followers.getFirst();
+    }
+
+    /** The beats of every other node seem to come, whatever has become of it: safety must not rest on them. */
+    @Override
+    public long beatHeardAt(int node) {
+        return isBeating(node) ? clock : Long.MIN_VALUE / 2;
+    }
+
+    @Override
+    public boolean isBeating(int node) {
+        return simulation.beatsAlways;
     }
 
     @Override

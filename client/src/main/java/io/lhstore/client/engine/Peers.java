@@ -134,9 +134,8 @@ final class Peers {
     void disconnected(Peer peer, String reason) {
         open.remove(peer);
         peer.outbox.clear();
-        if (peer.waiting > 0) {
-            peer.hungUp(reason);
-        }
+        // Also if it owed nothing: a machine that reboots is silent next, which takes far longer to find out.
+        peer.hungUp(reason);
     }
 
     /** The next connection looks the name up again, and may so reach another node. */

@@ -125,6 +125,11 @@ public final class Bucket implements Machine {
     }
 
     @Override
+    public boolean isIdle() {
+        return locks.isEmpty();
+    }
+
+    @Override
     public Service serve(Tenure tenure) {
         return services.apply(this, tenure);
     }

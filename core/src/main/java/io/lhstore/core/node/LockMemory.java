@@ -44,7 +44,7 @@ final class LockMemory {
         appendedAtLast = context.log.appendedBytes();
         replicas.limitTails();
         long lockBytes = 0;
-        for (Replica replica : replicas.all()) {
+        for (Replica replica : replicas.active()) {
             if (replica.machine() instanceof Bucket bucket) {
                 lockBytes += bucket.lockBytes() + replica.raft().unappliedBytes();
             }
@@ -75,7 +75,7 @@ final class LockMemory {
     }
 
     private Stream<Command> locks() {
-        return replicas.all().stream()
+        return replicas.active().stream()
                 .flatMap(replica ->
                         replica.machine() instanceof Bucket bucket ? bucket.locks().stream() : Stream.empty());
     }

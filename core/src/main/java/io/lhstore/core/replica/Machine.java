@@ -25,6 +25,11 @@ public interface Machine {
         return 0;
     }
 
+    /** Whether it holds nothing that the node has to watch, such as locks. The control group and the oracle never rest. */
+    default boolean isIdle() {
+        return false;
+    }
+
     /** Of a bucket. */
     default int level() {
         return 0;

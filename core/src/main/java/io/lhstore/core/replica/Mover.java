@@ -67,6 +67,17 @@ final class Mover {
         }
     }
 
+    /** Whether a leader has yet to do something that the table asks for. */
+    boolean hasWork(Replica replica) {
+        Leader leader = replica.raft().leading();
+        Placement placement = leader == null ? null : context.layout.placement(replica.group());
+        return placement != null
+                && (placement.getTargetCount() > 0
+                        || placement.getSplit()
+                        || placement.getReplicas(0) != context.self()
+                        || !context.fitness.isFit(context.self()));
+    }
+
     /** A deposed leader's last change may never commit, and yet have a higher index than those that replaced it. */
     private static long standingConfigurationIndex(Raft raft, Placement placement) {
         boolean overtaken = raft.configurationIndex() > raft.applied()

@@ -1,5 +1,6 @@
 package io.lhstore.core.replica;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import com.google.protobuf.MessageLite;
 import io.lhstore.core.io.Encoding;
 import io.lhstore.core.io.RowChange;
@@ -32,7 +33,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Replica {
     private static final int NO_CLAIM = -1;
-    private static final long DORMANT_MILLIS = 5000;
+
+    /** Kept by the {@link Rota}. */
+    boolean resting = true;
 
     private final int group;
     private final Replicas replicas;
@@ -52,7 +55,7 @@ public final class Replica {
     private long bytes;
     private boolean awake;
     private boolean used;
-    private long activeAt;
+    private int heir;
 
     private @Nullable Leader leader;
     private @Nullable Tenure tenure;
@@ -93,7 +96,7 @@ public final class Replica {
     public void serve(Call call) {
         if (!used) {
             used = true;
-            activeAt = context.now();
+            replicas.rota.rouse(this);
             replicas.tickOften(this);
         }
         Objects.requireNonNull(service).serve(call);
@@ -295,9 +298,27 @@ public final class Replica {
                 && context.now() - leaderChangedAt < replicas.tuning.electionMillis();
     }
 
-    /** Whether it is a bucket's, knows its leader, and has for a while served nothing and applied nothing. */
-    boolean isDormant() {
-        return knownLeader != 0 && Groups.isBucket(group) && context.now() - activeAt > DORMANT_MILLIS;
+    /** Whether it has nothing to do at a heartbeat, and holds neither locks nor log entries in memory. */
+    boolean isIdle() {
+        return !used
+                && !isInstalling()
+                && (machine == null || machine.isIdle())
+                && (leader == null || (service != null && service.isIdle()))
+                && raft.isIdle();
+    }
+
+    /** Of these, the one that is to inherit the fewest of this node's groups. A tie changes nothing. */
+    int chooseHeir(List<Integer> followers) {
+        Int2IntOpenHashMap inherited = replicas.heirsByNode;
+        inherited.addTo(heir, -1);
+        heir = followers.contains(heir) ? heir : 0;
+        for (int follower : followers) {
+            if (heir == 0 || inherited.get(follower) < inherited.get(heir)) {
+                heir = follower;
+            }
+        }
+        inherited.addTo(heir, 1);
+        return heir;
     }
 
     void tick(boolean heartbeat) {
@@ -310,6 +331,7 @@ public final class Replica {
             service.flush(heartbeat);
         }
         if (heartbeat) {
+            raft.configuration().getVotersList().forEach(replicas.beats::share);
             raft.tick();
             advance();
         }
@@ -318,6 +340,7 @@ public final class Replica {
     void wake() {
         if (!awake) {
             awake = true;
+            replicas.rota.rouse(this);
             replicas.flushSoon(this);
         }
     }
@@ -335,11 +358,13 @@ public final class Replica {
 
     /** Acts on whatever Raft has just learned. */
     void advance() {
+        replicas.rota.rouse(this);
         if (machine != null && raft.isProven()) {
             provenLevel = Math.min(provenLevel, machine.level());
         }
         if (raft.leading() != leader) {
             endTenure();
+            chooseHeir(List.of());
             resumeAt = 0;
             leader = raft.leading();
             if (leader != null) {
@@ -350,7 +375,6 @@ public final class Replica {
             }
         }
         for (LogEntry entry = raft.nextCommitted(); entry != null; entry = raft.nextCommitted()) {
-            activeAt = context.now();
             if (entry.hasCommand() && machine != null) {
                 machine.apply(entry.getCommand(), this);
             } else if (leader != null) {
@@ -439,6 +463,7 @@ public final class Replica {
     }
 
     private void reroute() {
+        replicas.rota.rouse(this);
         epoch++;
         replicas.routesChanged();
     }

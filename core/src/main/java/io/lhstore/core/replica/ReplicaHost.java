@@ -59,10 +59,18 @@ record ReplicaHost(Replica replica, Context context, Replicas replicas) implemen
     }
 
     @Override
+    public long beatHeardAt(int node) {
+        return replicas.beats.heardAt(node);
+    }
+
+    @Override
+    public boolean isBeating(int node) {
+        return replicas.beats.isBeating(node);
+    }
+
+    @Override
     public int chooseHeir(List<Integer> followers) {
-        int heir = Collections.min(followers, Comparator.comparingInt(node -> replicas.heirsByNode.get((int) node)));
-        replicas.heirsByNode.addTo(heir, 1);
-        return heir;
+        return replica.chooseHeir(followers);
     }
 
     @Override

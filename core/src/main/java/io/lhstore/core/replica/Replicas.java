@@ -43,11 +43,13 @@ public final class Replicas {
     final Mover mover;
     final EventLog events;
     final Fallbacks fallbacks;
+    final Beats beats;
+    final Rota rota;
 
     /** As of the last heartbeat. */
     final Int2IntOpenHashMap laggingByNode = new Int2IntOpenHashMap();
 
-    /** The groups that each node was named to inherit in this heartbeat. */
+    /** The groups that each node is named to inherit. */
     final Int2IntOpenHashMap heirsByNode = new Int2IntOpenHashMap();
 
     private final Context context;
@@ -66,7 +68,6 @@ public final class Replicas {
     private final Set<Replica> busy = new LinkedHashSet<>();
 
     private long routeChanges;
-    private long beats;
     private long settlingUntil;
     private int takeOvers;
     private long handingOverAt;
@@ -80,7 +81,9 @@ public final class Replicas {
                 context.settings.getInt(Setting.BATCH_BYTES));
         events = new EventLog(context::now, LoggerFactory.getLogger(Replicas.class)::info);
         fallbacks = new Fallbacks(context);
-        tails = new Tails(context, all);
+        rota = new Rota(context, this, tuning);
+        beats = new Beats(context, tuning, rota::rouseSharedWith, this::replaceLeadersOn);
+        tails = new Tails(context, rota.active());
         sender = new SnapshotSender(context);
         receiver = new SnapshotReceiver(context, this);
         mover = new Mover(context, this);
@@ -91,6 +94,11 @@ public final class Replicas {
     /** Tombstones included, oldest first. */
     public List<Replica> all() {
         return Collections.unmodifiableList(all);
+    }
+
+    /** Those that are not resting, which includes all that hold locks or log entries in memory. */
+    public List<Replica> active() {
+        return rota.active();
     }
 
     public @Nullable Replica find(int group) {
@@ -148,6 +156,10 @@ public final class Replicas {
     }
 
     public void receive(int from, RaftMessage message) {
+        if (message.getKind() == RaftMessage.Kind.BEAT) {
+            beats.receive(from, message.getBoot());
+            return;
+        }
         if (message.getKind() == RaftMessage.Kind.APPENDED) {
             fallbacks.acknowledgedBy(from);
         }
@@ -174,7 +186,7 @@ public final class Replicas {
         sender.acknowledged(ack);
     }
 
-    /** All groups beat in the same tick, so their heartbeats share one frame for each peer. Dormant ones skip every other. */
+    /** All groups beat in the same tick, so their heartbeats share one frame for each peer. */
     public void tick() {
         sender.tick();
         mover.tick();
@@ -186,14 +198,11 @@ public final class Replicas {
             return;
         }
         busy.clear();
-        heirsByNode.clear();
-        // A follower that misses its leader for half an election timeout would vote for another.
-        boolean offBeat = ++beats % 2 == 0 && 4 * tuning.heartbeatMillis() < tuning.electionMillis();
-        for (int i = 0; i < all.size(); i++) {
-            Replica replica = all.get(i);
-            if (offBeat && replica.isDormant()) {
-                continue;
-            }
+        beats.tick();
+        rota.beginBeat();
+        List<Replica> active = rota.active();
+        for (int i = 0; i < active.size(); i++) {
+            Replica replica = active.get(i);
             if (replica.wasBusy()) {
                 busy.add(replica);
             }
@@ -203,6 +212,7 @@ public final class Replicas {
         receiver.tick();
         events.tick();
         countLagging();
+        rota.endBeat();
     }
 
     private void handOverIfLeading(Replica replica) {
@@ -232,6 +242,10 @@ public final class Replicas {
     /** That node's process seems to have ended. */
     public void lose(int node) {
         context.peers.noteGone(node);
+        replaceLeadersOn(node);
+    }
+
+    private void replaceLeadersOn(int node) {
         for (int i = 0; i < all.size(); i++) {
             Replica replica = all.get(i);
             if (replica.raft().leaderId() == node) {
@@ -243,7 +257,7 @@ public final class Replicas {
 
     private void countLagging() {
         laggingByNode.clear();
-        for (Replica replica : all) {
+        for (Replica replica : rota.active()) {
             Leader leader = replica.raft().leading();
             if (leader != null) {
                 leader.forEachLagging(node -> laggingByNode.addTo(node, 1));
@@ -359,6 +373,7 @@ public final class Replicas {
     private Replica create(int group, RaftState state) {
         Replica replica = new Replica(group, state, this, context);
         all.add(replica);
+        rota.rouse(replica);
         byGroup.put(group, replica);
         return replica;
     }

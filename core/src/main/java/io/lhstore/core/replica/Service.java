@@ -14,6 +14,11 @@ public interface Service {
     /** The group's heartbeat is about to go out, so what is sent now costs no frame. */
     default void beat() {}
 
+    /** Whether it needs no tick until its next call. */
+    default boolean isIdle() {
+        return false;
+    }
+
     /** The tenure ends in this step, for a split or a hand-over. */
     default void surrender() {}
 

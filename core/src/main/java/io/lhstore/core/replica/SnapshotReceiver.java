@@ -1,5 +1,6 @@
 package io.lhstore.core.replica;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.replica.EventLog.Kind;
 import io.lhstore.core.runtime.Context;
@@ -75,7 +76,7 @@ final class SnapshotReceiver {
     void tick() {
         long silence = 6 * context.settings.get(Setting.ELECTION_MILLIS);
         installs.values().removeIf(install -> context.now() - install.heardAt > silence);
-        for (Replica replica : replicas.all()) {
+        for (Replica replica : List.copyOf(replicas.active())) {
             if (replica.isInstalling() && !installs.containsKey(replica.group())) {
                 replica.note(Kind.SNAPSHOTS, () -> "dropped a snapshot that was cut short");
                 replica.discard();

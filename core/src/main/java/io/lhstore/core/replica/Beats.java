@@ -1,0 +1,95 @@
+package io.lhstore.core.replica;
+
+import io.lhstore.core.runtime.Context;
+import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.raft.Tuning;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.function.IntConsumer;
+
+/**
+ * One heartbeat for each pair of nodes that share a group. It stands in for those of all their groups that have nothing
+ * to say, and so decides only when elections are tried.
+ */
+final class Beats {
+    private static final int FEATURE_LEVEL = 2;
+    private static final long NEVER = Long.MIN_VALUE / 2;
+
+    private static final class Partner {
+        long sharedAt = NEVER;
+        long heardAt = NEVER;
+        long boot;
+        boolean beating;
+    }
+
+    private final Context context;
+    private final Tuning tuning;
+    private final IntConsumer changed;
+    private final IntConsumer restarted;
+    private final RaftMessage beat;
+    private final Int2ObjectMap<Partner> partners = new Int2ObjectLinkedOpenHashMap<>();
+
+    /**
+     * @param changed is told of a node whose beats have begun or stopped
+     * @param restarted is told of a node whose beats come from a new process
+     */
+    Beats(Context context, Tuning tuning, IntConsumer changed, IntConsumer restarted) {
+        this.context = context;
+        this.tuning = tuning;
+        this.changed = changed;
+        this.restarted = restarted;
+        beat = RaftMessage.newBuilder()
+                .setKind(RaftMessage.Kind.BEAT)
+                .setBoot(context.random.nextLong())
+                .build();
+    }
+
+    /** Has beats sent to that node for a while longer. */
+    void share(int node) {
+        if (node != context.self()) {
+            partner(node).sharedAt = context.now();
+        }
+    }
+
+    void receive(int node, long boot) {
+        Partner partner = partner(node);
+        if (partner.boot != boot && partner.heardAt != NEVER) {
+            restarted.accept(node);
+        }
+        if (!partner.beating || partner.boot != boot) {
+            changed.accept(node);
+        }
+        partner.boot = boot;
+        partner.heardAt = context.now();
+        partner.beating = true;
+    }
+
+    long heardAt(int node) {
+        Partner partner = partners.get(node);
+        return partner == null ? NEVER : partner.heardAt;
+    }
+
+    boolean isBeating(int node) {
+        Partner partner = partners.get(node);
+        return partner != null && partner.beating;
+    }
+
+    /** Call every heartbeat period. A node whose log hangs sends none: it can neither lead nor follow. */
+    void tick() {
+        boolean sends = context.layout.featureLevel() >= FEATURE_LEVEL && !context.log.isStalled();
+        for (Int2ObjectMap.Entry<Partner> entry : partners.int2ObjectEntrySet()) {
+            Partner partner = entry.getValue();
+            if (sends && context.now() - partner.sharedAt < 2 * tuning.restMillis()) {
+                context.outbox.send(entry.getIntKey(), beat);
+            }
+            if (partner.beating && context.now() - partner.heardAt > tuning.electionMillis() / 2) {
+                partner.beating = false;
+                changed.accept(entry.getIntKey());
+            }
+        }
+    }
+
+    private Partner partner(int node) {
+        return partners.computeIfAbsent(node, _ -> new Partner());
+    }
+}

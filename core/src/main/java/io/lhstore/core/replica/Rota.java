@@ -1,0 +1,78 @@
+package io.lhstore.core.replica;
+
+import io.lhstore.core.runtime.Context;
+import io.lhstore.protocol.wire.Placement;
+import io.lhstore.raft.Tuning;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Which replicas are visited at a heartbeat. One with nothing to do <em>rests</em>, until something happens to it or its
+ * turn comes, so the cost of a heartbeat follows the work and not the number of buckets.
+ */
+final class Rota {
+    private final Context context;
+    private final Replicas replicas;
+    private final int beatsPerRound;
+    private final List<Replica> active = new ArrayList<>();
+    private int turn;
+    private long tableVersion;
+    private long fence;
+    private boolean fit = true;
+
+    Rota(Context context, Replicas replicas, Tuning tuning) {
+        this.context = context;
+        this.replicas = replicas;
+        beatsPerRound = (int) (tuning.restMillis() / tuning.heartbeatMillis());
+    }
+
+    /** All that hold locks or log entries in memory are among these. */
+    List<Replica> active() {
+        return Collections.unmodifiableList(active);
+    }
+
+    void rouse(Replica replica) {
+        if (replica.resting) {
+            replica.resting = false;
+            active.add(replica);
+        }
+    }
+
+    void rouseSharedWith(int node) {
+        for (Replica replica : replicas.all()) {
+            if (replica.resting && replica.raft().involves(node)) {
+                rouse(replica);
+            }
+        }
+    }
+
+    /** Rouses those whose turn it is, and those that have news from outside their group. */
+    void beginBeat() {
+        List<Replica> all = replicas.all();
+        turn = (turn + 1) % beatsPerRound;
+        for (int i = turn; i < all.size(); i += beatsPerRound) {
+            all.get(i).raft().repeatHeartbeat();
+            rouse(all.get(i));
+        }
+        boolean wasFit = fit;
+        fit = context.fitness.isFit(context.self()) && !context.log.isStalled();
+        if (fit != wasFit || fence != context.layout.fence()) {
+            fence = context.layout.fence();
+            all.stream().filter(replica -> replica.raft().leading() != null).forEach(this::rouse);
+        }
+        if (tableVersion != 0 && tableVersion != context.layout.version()) {
+            for (Placement changed : context.layout.since(tableVersion).getPlacementsList()) {
+                Replica replica = replicas.find(changed.getGroup());
+                if (replica != null) {
+                    rouse(replica);
+                }
+            }
+        }
+        tableVersion = context.layout.version();
+    }
+
+    void endBeat() {
+        active.removeIf(replica -> replica.resting = replica.isIdle() && !replicas.mover.hasWork(replica));
+    }
+}

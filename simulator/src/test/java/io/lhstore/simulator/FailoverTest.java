@@ -1,0 +1,119 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.MILLI;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.protocol.Groups;
+import io.lhstore.simulator.world.Host;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How long transactions wait when a node's process ends. One begins every 5 ms, and each writes two buckets. */
+class FailoverTest extends Script {
+    private static final int BUCKETS = 30;
+
+    private long longest;
+    private int running;
+    private boolean loading;
+
+    @Test
+    void restartingEveryNodeInTurnHoldsNoTransactionUp() {
+        startLoaded();
+        for (Host host : cluster.hosts()) {
+            host.terminate();
+            until("it stops", () -> !host.isUp());
+            seconds(1);
+            host.start();
+            eventually("it leads again", () -> host.inspect().getLeaderCount() == BUCKETS / 5);
+        }
+        assertThat(longestMillis()).isLessThan(50);
+    }
+
+    @Test
+    void aNodeThatLeavesSharesItsBucketsOut() {
+        start(3, BUCKETS);
+        Host leaving = leader(0);
+        leaving.terminate();
+        seconds(1);
+
+        assertThat(cluster.running())
+                .hasSize(2)
+                .allMatch(host -> Math.abs(host.inspect().getLeaderCount() - BUCKETS / 2) <= 1);
+        leaving.start();
+    }
+
+    @Test
+    void aNodeWithNoSuccessorStopsWithoutDelay() {
+        start(3, BUCKETS);
+        cluster.hosts().forEach(Host::terminate);
+        seconds(1);
+
+        assertThat(cluster.running()).isEmpty();
+        cluster.hosts().forEach(Host::start);
+    }
+
+    @ParameterizedTest(name = "the leader of group {0}")
+    @ValueSource(ints = {0, Groups.ORACLE})
+    void aKilledProcessIsReplacedWithoutWaitingForTheElectionTime(int group) {
+        startLoaded();
+        Host killed = leader(group);
+        killed.kill();
+        seconds(2);
+
+        assertThat(longestMillis()).isLessThan(300);
+        killed.start();
+    }
+
+    @Test
+    void aSilentMachineCostsLessThanASecond() {
+        startLoaded();
+        Host silent = leader(Groups.ORACLE);
+        Runnable resume = silent.pause();
+        seconds(3);
+
+        assertThat(longestMillis()).isLessThan(1000);
+        resume.run();
+    }
+
+    @Test
+    void aResetThatOneFollowerSeesStartsNoElection() {
+        start(3, BUCKETS);
+        long elections = counter("elections_won");
+        followers(0).getFirst().reset(leader(0).self().getAddress());
+        seconds(3);
+
+        assertThat(counter("elections_won")).isEqualTo(elections);
+    }
+
+    private void startLoaded() {
+        start(5, BUCKETS);
+        loading = true;
+        arrive(IntStream.range(0, 10).mapToObj(_ -> client()).toList(), 0);
+        seconds(1);
+        longest = 0;
+    }
+
+    private void arrive(List<Client> clients, int number) {
+        long began = world.now();
+        running++;
+        CompletableFuture<?> _ = write(clients.get(number % clients.size()), "v", "a" + number + "/", "b" + number + "/")
+                .thenRun(() -> {
+                    running--;
+                    longest = Math.max(longest, world.now() - began);
+                });
+        if (loading) {
+            world.after(5 * MILLI, () -> arrive(clients, number + 1));
+        }
+    }
+
+    private long longestMillis() {
+        loading = false;
+        world.run(10 * MILLI);
+        until("every transaction commits", () -> running == 0);
+        return longest / MILLI;
+    }
+}
