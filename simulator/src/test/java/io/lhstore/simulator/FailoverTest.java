@@ -100,7 +100,8 @@ class FailoverTest extends Script {
     private void arrive(List<Client> clients, int number) {
         long began = world.now();
         running++;
-        CompletableFuture<?> _ = write(clients.get(number % clients.size()), "v", "a" + number + "/", "b" + number + "/")
+        CompletableFuture<?> _ = write(
+                        clients.get(number % clients.size()), "v", "a" + number + "/", "b" + number + "/")
                 .thenRun(() -> {
                     running--;
                     longest = Math.max(longest, world.now() - began);

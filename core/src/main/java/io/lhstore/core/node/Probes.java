@@ -77,7 +77,7 @@ final class Probes {
         }
         if (probe.hasAskedAt() && !context.log.isStalled()) {
             long arrivedAt = context.now();
-            context.log.afterSync(() -> {
+            context.log.afterNextSync(() -> {
                 answered++;
                 Probe.Builder answer = Probe.newBuilder()
                         .setAnswerTo(probe.getAskedAt())

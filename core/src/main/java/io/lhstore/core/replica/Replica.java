@@ -1,6 +1,5 @@
 package io.lhstore.core.replica;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import com.google.protobuf.MessageLite;
 import io.lhstore.core.io.Encoding;
 import io.lhstore.core.io.RowChange;
@@ -22,6 +21,7 @@ import io.lhstore.protocol.wire.RaftState;
 import io.lhstore.protocol.wire.Snapshot;
 import io.lhstore.raft.Leader;
 import io.lhstore.raft.Raft;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;

@@ -7,8 +7,6 @@ import io.lhstore.protocol.wire.LogRecord;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.raft.Leader;
 import io.lhstore.raft.RaftHost;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 
 /** Lends one replica's Raft the node's clock, frames and log. */

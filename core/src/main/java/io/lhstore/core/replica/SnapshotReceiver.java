@@ -1,6 +1,5 @@
 package io.lhstore.core.replica;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.replica.EventLog.Kind;
 import io.lhstore.core.runtime.Context;
@@ -18,6 +17,7 @@ import io.lhstore.protocol.wire.Snapshot;
 import io.lhstore.protocol.wire.SnapshotAck;
 import io.lhstore.protocol.wire.SnapshotPart;
 import io.lhstore.raft.Raft;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 

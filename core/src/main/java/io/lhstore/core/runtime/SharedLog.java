@@ -64,13 +64,22 @@ public final class SharedLog {
         if (replaying) {
             return;
         }
-        if (openBytes > 0) {
+        if (isOpenWanted()) {
             afterOpen.add(action);
         } else if (syncing) {
             afterSyncing.add(action);
         } else {
             ready.add(action);
         }
+    }
+
+    /** Runs the action after a sync that has not begun yet, even if there is nothing to write: for timing the disk. */
+    public void afterNextSync(Runnable action) {
+        afterOpen.add(action);
+    }
+
+    private boolean isOpenWanted() {
+        return openBytes > 0 || !afterOpen.isEmpty();
     }
 
     public boolean hasReadyActions() {
@@ -85,7 +94,7 @@ public final class SharedLog {
 
     /** Whether {@link #sync} should be called. An idle log is synced now and then, to notice a disk that hangs. */
     public boolean wantsSync() {
-        return !syncing && (openBytes > 0 || clock.now() - syncStartedAt > stallMillis / 2);
+        return !syncing && (isOpenWanted() || clock.now() - syncStartedAt > stallMillis / 2);
     }
 
     /** Starts to sync the gathered records, and returns the sequence number of their batch. */

@@ -13,7 +13,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** {@code bin/lab large-row}. */
-@Command(name = "large-row", description = "Restarts a replica of one huge row, and moves another, while it is written.")
+@Command(
+        name = "large-row",
+        description = "Restarts a replica of one huge row, and moves another, while it is written.")
 public final class LargeRow extends Experiment {
     private static final int NODES = 4;
     private static final int NODE_MEBIBYTES = 1024;
@@ -54,8 +56,12 @@ public final class LargeRow extends Experiment {
         lab.admin.drain(drained);
         lab.score.report(
                 "the move, s",
-                writeUntil(lab, "the row has moved", status -> status.healthy()
-                        && status.nodes().stream().anyMatch(node -> node.id() == drained && node.replicas() == 0)));
+                writeUntil(
+                        lab,
+                        "the row has moved",
+                        status -> status.healthy()
+                                && status.nodes().stream()
+                                        .anyMatch(node -> node.id() == drained && node.replicas() == 0)));
         try (Snapshot snapshot = lab.clients.store(0).snapshot()) {
             long listed = snapshot.list(Key.of(ROW).row(), new byte[0])
                     .filter(entry -> entry.value().length == VALUE_BYTES)
