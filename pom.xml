@@ -13,6 +13,7 @@
     <module>protocol</module>
     <module>transport</module>
     <module>client</module>
+    <module>backup</module>
     <module>raft</module>
     <module>core</module>
     <module>storage</module>
@@ -54,6 +55,11 @@
       <dependency>
         <groupId>io.lhstore</groupId>
         <artifactId>lhstore-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.lhstore</groupId>
+        <artifactId>lhstore-backup</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -51,7 +51,7 @@ changed_since_build() {
 }
 
 is_stale() {
-  changed_since_build "$root"/pom.xml "$root"/{protocol,transport,client,raft,core,storage,server,checker,bench,cli}/{pom.xml,src/main}
+  changed_since_build "$root"/pom.xml "$root"/{protocol,transport,client,backup,raft,core,storage,server,checker,bench,cli}/{pom.xml,src/main}
 }
 
 # Each build gets a folder of its own that never changes, so a rebuild can't replace jars under a running node.

@@ -19,6 +19,10 @@
     </dependency>
     <dependency>
       <groupId>io.lhstore</groupId>
+      <artifactId>lhstore-backup</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lhstore</groupId>
       <artifactId>lhstore-server</artifactId>
     </dependency>
     <dependency>

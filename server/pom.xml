@@ -26,6 +26,10 @@
       <artifactId>lhstore-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.lhstore</groupId>
+      <artifactId>lhstore-backup</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
     </dependency>

@@ -54,6 +54,7 @@ public final class Main {
             UpkeepCommands.Configure.class,
             BulkCommands.Export.class,
             BulkCommands.Import.class,
+            HoldCommands.class,
             BulkCommands.Save.class,
             BulkCommands.Restore.class,
             CertsCommand.class,

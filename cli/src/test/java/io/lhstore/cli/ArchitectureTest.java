@@ -50,12 +50,13 @@ class ArchitectureTest {
         "transport, transport protocol",
         "checker,  checker",
         "client,   client transport protocol",
+        "backup,   backup client protocol",
         "raft,     raft protocol",
         "core,     core raft protocol",
         "storage,  storage core raft protocol",
-        "server,   server storage core raft client transport protocol",
+        "server,   server backup storage core raft client transport protocol",
         "bench,    bench checker server client transport protocol",
-        "cli,      cli bench server core client transport protocol"
+        "cli,      cli backup bench server core client transport protocol"
     })
     void modulesUseOnlyTheModulesBelowThem(String module, String allowed) {
         noClasses()
@@ -69,7 +70,12 @@ class ArchitectureTest {
     }
 
     @ParameterizedTest(name = "{0} is used only by {1}")
-    @CsvSource({"org.rocksdb.., storage", "io.netty.., transport client server bench", "picocli.., cli bench server"})
+    @CsvSource({
+        "org.rocksdb.., storage",
+        "software.amazon.., backup",
+        "io.netty.., transport client server bench",
+        "picocli.., cli bench server"
+    })
     void librariesStayInTheirModules(String library, String users) {
         noClasses()
                 .that()

@@ -20,10 +20,13 @@ record Cli(Path folder, String addresses) {
             return out;
         }
 
-        /** Asserts the exit code, and that the error is one line with these parts. */
+        /** Asserts the exit code, and that the error, after any progress, is one line with these parts. */
         void fails(int expected, String... parts) {
             assertThat(code).as(out + err).isEqualTo(expected);
-            assertThat(err).hasLineCount(1).startsWith("lhstore: ").doesNotContain("Exception");
+            assertThat(err.replaceAll("(?m)^.* parts \\.\\.\\.\\n", ""))
+                    .hasLineCount(1)
+                    .startsWith("lhstore: ")
+                    .doesNotContain("Exception");
             assertThat(parts).allSatisfy(part -> assertThat(err).contains(part));
         }
     }

@@ -1,6 +1,7 @@
 package io.lhstore.protocol;
 
 import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.Placement;
@@ -129,6 +130,10 @@ public final class Layout {
 
     public long safePoint() {
         return header.getSafePoint();
+    }
+
+    public List<NamedHold> holds() {
+        return header.getHoldsList();
     }
 
     public Parameters parameters() {

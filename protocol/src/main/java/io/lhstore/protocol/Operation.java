@@ -14,6 +14,7 @@ public enum Operation {
     SCAN(Target.BUCKET, Stage.READ, Access.CLIENT, 1, Validation::scan),
     TURN(Target.BUCKET, Stage.READ, Access.CLIENT, 1, Validation::keyed),
     PREWRITE(Target.BUCKET, Stage.LOCK, Access.CLIENT, 1, Validation::prewrite),
+    LOAD(Target.BUCKET, Stage.LOCK, Access.ADMIN, 2, Validation::load),
     COMMIT(Target.BUCKET, Stage.FINISH, Access.CLIENT, 1, Validation::commit),
     ROLLBACK(Target.BUCKET, Stage.FINISH, Access.CLIENT, 1, Validation::keyed),
     CHECK(Target.BUCKET, Stage.OTHER, Access.CLIENT, 1, Validation::keyed),
@@ -24,6 +25,8 @@ public enum Operation {
     ADVANCE_ORACLE(Target.ORACLE, Stage.OTHER, Access.ADMIN, 1, Validation::advanceOracle),
 
     DRAIN(Target.CONTROL, Stage.OTHER, Access.ADMIN, 1, Validation::none),
+    HOLD(Target.CONTROL, Stage.OTHER, Access.ADMIN, 2, Validation::hold),
+    LIST_HOLDS(Target.CONTROL, Stage.OTHER, Access.CLIENT, 2, Validation::none),
     UNDRAIN(Target.CONTROL, Stage.OTHER, Access.ADMIN, 1, Validation::none),
     DEFINE_OBSERVER(Target.CONTROL, Stage.OTHER, Access.ADMIN, 2, Validation::defineObserver),
     DROP_OBSERVER(Target.CONTROL, Stage.OTHER, Access.ADMIN, 2, Validation::none),
@@ -130,7 +133,7 @@ public enum Operation {
             case REBUILD -> REBUILD;
             case FIND_COMMITS -> FIND_COMMITS;
             case ADVANCE_ORACLE -> ADVANCE_ORACLE;
-            case HOLD -> UNKNOWN;
+            case HOLD -> admin.getHold().getName().isEmpty() ? LIST_HOLDS : HOLD;
             case ERRAND -> ERRAND;
             case ACTION_NOT_SET -> UNKNOWN;
         };

@@ -1,10 +1,15 @@
 package io.lhstore.protocol;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.HoldOrder;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.Rebuild;
 import io.lhstore.protocol.wire.RequestOrBuilder;
+import io.lhstore.protocol.wire.Response;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The checks of each {@link Operation}. Each says what is wrong with a request, or returns null. */
@@ -117,6 +122,34 @@ final class Validation {
 
     private static boolean isRouted(RequestOrBuilder request) {
         return request.getBucket() >= 0 && request.getForwards() >= 0;
+    }
+
+    static @Nullable String load(RequestOrBuilder request) {
+        List<Response.Entry> entries = request.getLoad().getEntriesList();
+        if (entries.isEmpty() || !entries.get(0).getKey().equals(request.getKey())) {
+            return "a load starts with the key of its request";
+        }
+        ByteString previous = ByteString.EMPTY;
+        for (Response.Entry entry : entries) {
+            if (!Keys.isValid(entry.getKey()) || Keys.ORDER.compare(previous, entry.getKey()) >= 0) {
+                return "a key of the load is malformed or out of order";
+            } else if (entry.getValue().isEmpty() || entry.getValue().size() > Limits.STORED_VALUE_BYTES) {
+                return "a value of the load is malformed or too long";
+            }
+            previous = entry.getKey();
+        }
+        return header(request);
+    }
+
+    static @Nullable String hold(RequestOrBuilder request) {
+        HoldOrder order = request.getAdmin().getHold();
+        if (!order.getName().matches("[!-~]{1,100}")) {
+            return "a hold's name is up to 100 printable ASCII characters, without spaces";
+        }
+        boolean timely = order.getMillis() >= 0 && order.getMillis() <= TimeUnit.DAYS.toMillis(366);
+        return timely && (order.getTimestamp() == 0 || isTimestamp(order.getTimestamp()))
+                ? null
+                : "the hold's timestamp or time is out of range";
     }
 
     private static @Nullable String header(RequestOrBuilder request) {

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * A run of loopback ports for one local cluster. A port also looks free while its node starts or is down, so the ports
  * come in blocks, and listening on a block's lowest port keeps other clusters out of it, in any process.
  */
-record FreePorts(ServerSocket claim) implements AutoCloseable {
+public record FreePorts(ServerSocket claim) implements AutoCloseable {
     /** Below the ports of outgoing connections, which could take a stopped node's. Some systems start those at 16,384. */
     private static final int LOWEST = 10_000;
 
@@ -22,7 +22,7 @@ record FreePorts(ServerSocket claim) implements AutoCloseable {
     private static final int BLOCK_PORTS = 32;
     private static final int PORTS_FOR_ADDED_NODES = 20;
 
-    static FreePorts claim(int nodes) {
+    public static FreePorts claim(int nodes) {
         return claim(nodes, ThreadLocalRandom.current().nextInt(BLOCKS));
     }
 
@@ -39,7 +39,7 @@ record FreePorts(ServerSocket claim) implements AutoCloseable {
         throw new IllegalStateException("found no run of free ports for " + nodes + " nodes");
     }
 
-    int first() {
+    public int first() {
         return claim.getLocalPort() + 1;
     }
 

@@ -1,5 +1,6 @@
 package io.lhstore.server;
 
+import io.lhstore.backup.NodeErrands;
 import io.lhstore.client.Store;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Environment;
@@ -16,12 +17,12 @@ import io.lhstore.server.monitor.Monitor;
 import io.lhstore.server.monitor.Readings;
 import io.lhstore.server.net.NettyNetwork;
 import io.lhstore.storage.DataFolder;
+import io.lhstore.storage.os.ThreadPriority;
 import io.lhstore.storage.spill.SpillFiles;
 import io.netty.channel.ChannelFuture;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.security.SecureRandom;
-import java.time.Instant;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -141,10 +142,18 @@ final class NodeServer {
         network.whenPeerLost(node::lost);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> handOver(node), "lhstore-leave"));
 
+        NodeErrands errands = new NodeErrands(
+                config.self().getAddress(),
+                () -> client().connect(),
+                ThreadPriority.BACKGROUND.threads("lhstore-errand"));
+        loop.scheduleWithFixedDelay(errands::sweep, 1, 1, TimeUnit.SECONDS);
+        ProcessSurroundings surroundings =
+                new ProcessSurroundings(errands, config.network().tls());
+        node.surroundWith(surroundings);
         Monitor monitor = new Monitor(
                 metrics,
-                () -> read(node),
-                this::connectClient,
+                () -> read(node, surroundings),
+                () -> client().timeout(Monitor.PATIENCE).connect(),
                 config.network().listen().resolve());
         ChannelFuture bound = network.listen((frame, connection) -> node.receive(connection, frame), monitor::serve);
         bound.addListener(result -> loop.guard(() -> {
@@ -186,7 +195,7 @@ final class NodeServer {
     }
 
     /** From any thread but the loop's. */
-    private Readings read(Node node) {
+    private Readings read(Node node, ProcessSurroundings surroundings) {
         Map<String, Long> figures = new TreeMap<>();
         CompletableFuture<Readings> readings = new CompletableFuture<>();
         loop.execute(() -> loop.guard(() -> {
@@ -195,16 +204,12 @@ final class NodeServer {
         }));
         Readings result = readings.orTimeout(10, TimeUnit.SECONDS).join();
         figures.putAll(folder.metrics());
-        if (config.network().tls() != null) {
-            Instant expiry = config.network().tls().certificate().getNotAfter().toInstant();
-            figures.put("certificate_expiry_seconds", expiry.getEpochSecond());
-        }
+        figures.putAll(surroundings.metrics());
         return result;
     }
 
-    private Store connectClient() {
-        Store.Builder builder =
-                Store.builder().addresses(config.self().getAddress()).timeout(Monitor.PATIENCE);
-        return (config.tlsFolder() == null ? builder : builder.tls(config.tlsFolder())).connect();
+    private Store.Builder client() {
+        Store.Builder builder = Store.builder().addresses(config.self().getAddress());
+        return config.tlsFolder() == null ? builder : builder.tls(config.tlsFolder());
     }
 }

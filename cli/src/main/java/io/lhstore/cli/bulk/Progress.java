@@ -1,5 +1,6 @@
 package io.lhstore.cli.bulk;
 
+import io.lhstore.client.admin.Backups;
 import java.io.PrintStream;
 import java.time.Duration;
 
@@ -22,10 +23,26 @@ public final class Progress {
     void add(long moreKeys, long moreBytes) {
         keys += moreKeys;
         bytes += moreBytes;
+        report("");
+    }
+
+    public void set(Backups.Progress now) {
+        keys = now.keys();
+        bytes = now.bytes();
+        report(", %,d of %,d parts".formatted(now.partsDone(), now.parts()));
+    }
+
+    public Progress end(Backups.Progress end) {
+        keys = end.keys();
+        bytes = end.bytes();
+        return this;
+    }
+
+    private void report(String more) {
         long now = System.nanoTime();
         if (now - reported >= PERIOD_NANOS) {
             reported = now;
-            out.println(this + " ...");
+            out.println(this + more + " ...");
         }
     }
 

@@ -4,7 +4,7 @@ package io.lhstore.cli.bulk;
 public final class UnfinishedException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    UnfinishedException(String state, Exception cause) {
+    public UnfinishedException(String state, Exception cause) {
         super(state, cause);
     }
 }

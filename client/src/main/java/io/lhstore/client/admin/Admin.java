@@ -108,6 +108,19 @@ public final class Admin {
         return Diagnosis.of(cluster.survey(Cluster.FULL));
     }
 
+    public Holds holds() {
+        return new Holds(driver, cluster);
+    }
+
+    public Backups backups() {
+        return new Backups(copying()::direct);
+    }
+
+    /** For the code of backup and restore. */
+    public Copying copying() {
+        return new Copying(driver, cluster);
+    }
+
     /** The whole placement table, as one node has it. */
     public Table table() {
         return cluster.layout().since(0);

@@ -5,10 +5,13 @@ import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Holdup;
+import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.protocol.wire.Report;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Table;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Runs a {@link Controller} for one tenure, and replicates its changes one at a time. */
@@ -19,6 +22,7 @@ public final class ControlService implements Service {
     private final Controller controller;
     private final Crews crews;
     private final long id;
+    private final List<Call> awaitingHolds = new ArrayList<>();
     private boolean changing;
 
     ControlService(Layout layout, Tenure tenure) {
@@ -62,11 +66,29 @@ public final class ControlService implements Service {
             call.reply(Response.newBuilder().setCrew(crews.enlist(call.request().getEnlist(), context.now())));
             return;
         }
-        call.reply(controller.onAdmin(call.request().getAdmin()));
+        AdminRequest order = call.request().getAdmin();
+        if (!order.hasHold()) {
+            call.reply(controller.onAdmin(order));
+            return;
+        }
+        String objection = controller.holds.grant(order.getHold(), context.clock.wall());
+        if (objection != null) {
+            tenure.confirm(() -> call.reply(Response.Code.INVALID, objection));
+        } else {
+            awaitingHolds.add(call);
+        }
     }
 
     @Override
     public void tick() {
+        controller.holds.expire(context.clock.wall());
+        if (!changing && controller.holds.all().equals(layout.holds())) {
+            List<NamedHold> durable = layout.holds();
+            awaitingHolds.forEach(call ->
+                    tenure.confirm(() -> call.reply(Response.newBuilder().addAllHolds(durable))));
+            awaitingHolds.clear();
+        }
+        awaitingHolds.removeIf(Call::isAnswered);
         Table change = changing ? null : controller.nextChange(context.now());
         if (change != null) {
             changing = true;

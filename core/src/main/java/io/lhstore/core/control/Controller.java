@@ -47,6 +47,8 @@ public final class Controller {
     private final Holdups holdups;
     private final SlowNodes slowNodes;
     private final Reconfiguration reconfiguration;
+    final Holds holds;
+    private long collectable;
     private long oracleHeardAt;
     private long lastCallMillis;
     private long now;
@@ -62,6 +64,7 @@ public final class Controller {
         plan = new Plan(layout, roster);
         Placer placer = new Placer(plan, ring, settings.getInt(Setting.MOVES_PER_NODE), random);
         safePoint = new SafePoint(layout, settings);
+        holds = new Holds(layout.holds(), safePoint::fence);
         facts = new Facts(plan, safePoint);
         splitter = new Splitter(plan, settings);
         Placer hurried = new Placer(plan, ring, settings.getInt(Setting.REPAIRS_PER_NODE), random);
@@ -85,7 +88,7 @@ public final class Controller {
         boolean tooOld = FeatureLevel.of(report.getMember().getFeatureLevel()) < layout.featureLevel();
         if (!tooOld && roster.hear(report, now)) {
             slowNodes.hear(roster.get(report.getMember().getId()), report.getVitals());
-            safePoint.hearCollectable(report.getCollectable());
+            collectable = report.getCollectable() != 0 ? report.getCollectable() : collectable;
             for (GroupFact fact : report.getGroupsList()) {
                 if (fact.getGroup() == Groups.ORACLE) {
                     oracleHeardAt = now;
@@ -157,6 +160,7 @@ public final class Controller {
             nextBalance = now + 2 * passMillis;
             place();
         }
+        safePoint.hearCollectable(holds.limit(collectable));
         safePoint.advance(plan.bucketCount(), now);
         holdups.review(isOracleSilent());
         return delta();
@@ -185,6 +189,7 @@ public final class Controller {
         int featureLevel = Math.max(layout.featureLevel(), roster.featureLevel());
         if (members.isEmpty()
                 && plan.changes().isEmpty()
+                && holds.all().equals(layout.holds())
                 && reconfiguration.parameters().equals(layout.parameters())
                 && featureLevel == layout.featureLevel()
                 && catalog.observers().equals(layout.observers())
@@ -201,6 +206,7 @@ public final class Controller {
                 .setFence(safePoint.fence())
                 .setSafePoint(safePoint.safe())
                 .setParameters(reconfiguration.parameters())
+                .addAllHolds(holds.all())
                 .addAllMembers(members)
                 .addAllPlacements(plan.changes())
                 .build();

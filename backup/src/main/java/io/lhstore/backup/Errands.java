@@ -1,0 +1,36 @@
+package io.lhstore.backup;
+
+import io.lhstore.client.Store;
+import io.lhstore.protocol.wire.Errand;
+import io.lhstore.protocol.wire.ErrandState;
+import java.io.IOException;
+
+/** Does an errand of any kind in this process, to its end. */
+final class Errands {
+    private Errands() {}
+
+    static ErrandState run(Errand errand, Store store, Crew crew, Tally tally) throws IOException {
+        Archive archive = Archive.at(errand.getUrl());
+        switch (errand.getKindCase()) {
+            case BACKUP -> new BackupJob(store, archive, crew, errand, tally).run();
+            case RESTORE -> new RestoreJob(store, archive, crew, errand, tally).run();
+            case SAVE -> {
+                requirePart(errand.getSave().getFile());
+                new PartCopier(store, archive, tally).save(errand.getSave(), errand.getSkipUnavailable());
+            }
+            case READ -> {
+                requirePart(errand.getRead().getFile());
+                new PartCopier(store, archive, tally).read(errand.getRead());
+            }
+            case KIND_NOT_SET -> throw new IllegalArgumentException("this node does not know that errand");
+        }
+        tally.update(state -> state.setDone(true));
+        return tally.state();
+    }
+
+    private static void requirePart(String name) {
+        if (!name.matches(PartFile.ANY_NAME)) {
+            throw new IllegalArgumentException("'" + name + "' is not the name of a backup's part");
+        }
+    }
+}

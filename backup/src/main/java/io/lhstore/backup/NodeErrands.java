@@ -1,0 +1,143 @@
+package io.lhstore.backup;
+
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.SnapshotTooOldException;
+import io.lhstore.client.Store;
+import io.lhstore.client.admin.Copying;
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.Errand;
+import io.lhstore.protocol.wire.ErrandState;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.Response;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A node's share in backups and restores. Each errand has a thread, for as long as somebody keeps asking about it. */
+public final class NodeErrands {
+    private static final long ABANDONED_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** Each holds up to 20 MiB. */
+    private static final int MOST_PARTS = 6;
+
+    private final String address;
+    private final Supplier<Store> connect;
+    private final ThreadFactory threads;
+    private final Map<Long, Running> errands = new HashMap<>();
+    private @Nullable Store store;
+
+    /** @param connect opens a client of this node's cluster */
+    public NodeErrands(String address, Supplier<Store> connect, ThreadFactory threads) {
+        this.address = address;
+        this.connect = connect;
+        this.threads = threads;
+    }
+
+    /** Starts the errand unless it has been started, and says how far it is. It never blocks. */
+    public synchronized Response.Builder ask(Errand errand) {
+        Running running = errands.get(errand.getId());
+        if (running == null) {
+            if (isPart(errand)
+                    && errands.values().stream()
+                                    .filter(other -> other.end == null && isPart(other.errand))
+                                    .count()
+                            >= MOST_PARTS) {
+                return Response.newBuilder()
+                        .setCode(Response.Code.OVERLOADED)
+                        .setDetail(address + " is busy with another backup");
+            }
+            running = new Running(errand);
+            errands.put(errand.getId(), running);
+            threads.newThread(running).start();
+        }
+        running.askedAt = System.nanoTime();
+        Response end = running.end;
+        return end != null ? end.toBuilder() : Response.newBuilder().setErrand(running.tally.state());
+    }
+
+    /** Call about once a second. */
+    public synchronized void sweep() {
+        errands.values().removeIf(running -> {
+            boolean abandoned = System.nanoTime() - running.askedAt > ABANDONED_NANOS;
+            if (abandoned) {
+                running.tally.abandon();
+            }
+            return abandoned;
+        });
+    }
+
+    private static boolean isPart(Errand errand) {
+        return errand.hasSave() || errand.hasRead();
+    }
+
+    private Store store() {
+        synchronized (connect) {
+            if (store == null) {
+                store = connect.get();
+            }
+            return store;
+        }
+    }
+
+    private final class Running implements Runnable, Crew {
+        final Errand errand;
+        final Tally tally = new Tally();
+        long askedAt;
+        volatile @Nullable Response end;
+
+        Running(Errand errand) {
+            this.errand = errand;
+        }
+
+        @Override
+        public void run() {
+            try {
+                end = Response.newBuilder()
+                        .setErrand(Errands.run(errand, store(), this, tally))
+                        .build();
+            } catch (NoSuchFileException e) {
+                end = refusal(
+                        e.getMessage() + ": no such file or folder at " + address + ", and every node must see it");
+            } catch (IllegalArgumentException | RefusedException | SnapshotTooOldException e) {
+                end = refusal(String.valueOf(e.getMessage()));
+            } catch (IOException | RuntimeException | Error e) {
+                String cause =
+                        e instanceof FileSystemException || e.getMessage() == null ? e.toString() : e.getMessage();
+                end = Response.newBuilder()
+                        .setErrand(ErrandState.newBuilder().setTrouble(isPart(errand) ? address + ": " + cause : cause))
+                        .build();
+            }
+        }
+
+        private static Response refusal(String reason) {
+            return Response.newBuilder()
+                    .setCode(Response.Code.INVALID)
+                    .setDetail(reason)
+                    .build();
+        }
+
+        @Override
+        public Roll roll() {
+            Layout layout = store().admin().copying().layout();
+            return new Roll(Copying.workers(layout), position -> {
+                Member leader = layout.member(
+                        layout.replicas(layout.owner(Long.reverse(position))).getFirst());
+                return Objects.requireNonNull(leader).getAddress();
+            });
+        }
+
+        @Override
+        public ErrandState run(String worker, Errand part, Consumer<ErrandState> progress)
+                throws Copying.SilentNodeException {
+            return store().admin().copying().run(worker, part, progress);
+        }
+    }
+}

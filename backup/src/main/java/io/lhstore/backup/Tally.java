@@ -1,0 +1,34 @@
+package io.lhstore.backup;
+
+import io.lhstore.protocol.wire.ErrandState;
+import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
+
+/** An errand's state so far, for any thread. It is also where an errand learns that nobody wants it any more. */
+final class Tally {
+    private final ErrandState.Builder state = ErrandState.newBuilder();
+    private boolean abandoned;
+
+    synchronized void abandon() {
+        abandoned = true;
+    }
+
+    void add(long keys, long bytes) {
+        update(state -> state.setKeys(state.getKeys() + keys).setBytes(state.getBytes() + bytes));
+    }
+
+    synchronized void subtract(ErrandState part) {
+        state.setKeys(state.getKeys() - part.getKeys()).setBytes(state.getBytes() - part.getBytes());
+    }
+
+    synchronized void update(Consumer<ErrandState.Builder> change) {
+        if (abandoned) {
+            throw new CancellationException();
+        }
+        change.accept(state);
+    }
+
+    synchronized ErrandState state() {
+        return state.build();
+    }
+}

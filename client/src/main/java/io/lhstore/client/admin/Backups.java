@@ -1,0 +1,119 @@
+package io.lhstore.client.admin;
+
+import io.lhstore.client.Gap;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.Errand;
+import io.lhstore.protocol.wire.ErrandState;
+import io.lhstore.protocol.wire.KeyGap;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Backup and restore by all nodes at once, at {@code s3://BUCKET/PATH} or at {@code file:///PATH} for a folder that
+ * every node sees. A call blocks until the end, survives the loss of nodes, and needs the admin certificate under TLS.
+ * If its process ends, the nodes stop within seconds. It is immutable: each option returns a changed copy.
+ *
+ * <pre>{@code
+ * store.admin().backups().reporting(System.out::println).save("s3://backups/monday");
+ * }</pre>
+ */
+public final class Backups {
+    /**
+     * How far the work is, or at its end what it did.
+     *
+     * @param timestamp the backup's
+     * @param bytes of keys and values, as they are stored
+     * @param checking a restore is reading every file, and has loaded nothing yet
+     * @param gaps what the backup lacks; known only at the end
+     */
+    public record Progress(
+            long timestamp, long keys, long bytes, int partsDone, int parts, boolean checking, List<Gap> gaps) {}
+
+    /** Where the work is directed from. */
+    public interface Director {
+        ErrandState run(Errand errand, Consumer<ErrandState> progress);
+    }
+
+    private final Director director;
+    private final Errand options;
+    private final Consumer<Progress> listener;
+
+    /** Applications get theirs from {@link Admin#backups}. */
+    public Backups(Director director) {
+        this(director, Errand.getDefaultInstance(), progress -> {});
+    }
+
+    private Backups(Director director, Errand options, Consumer<Progress> listener) {
+        this.director = director;
+        this.options = options;
+        this.listener = listener;
+    }
+
+    /** Finishes the backup or restore that was interrupted, in place of refusing what it left behind. */
+    public Backups resuming(boolean resume) {
+        return new Backups(director, options.toBuilder().setResume(resume).build(), listener);
+    }
+
+    /** Lets a backup go on without the buckets that have no quorum, and a restore take such a backup. */
+    public Backups skippingUnavailable(boolean skip) {
+        return new Backups(
+                director, options.toBuilder().setSkipUnavailable(skip).build(), listener);
+    }
+
+    /** The listener is called several times a second, on the caller's thread. To stop the work, it may throw. */
+    public Backups reporting(Consumer<Progress> listener) {
+        return new Backups(director, options, listener);
+    }
+
+    /** Copies the newest snapshot to a place that is empty. */
+    public Progress save(String url) {
+        return run(url, options.toBuilder().setBackup(Errand.Backup.getDefaultInstance()));
+    }
+
+    /** Copies an earlier snapshot. */
+    public Progress save(String url, long timestamp) {
+        if (timestamp <= 0) {
+            throw new IllegalArgumentException(timestamp + " is not a timestamp");
+        }
+        return run(url, options.toBuilder().setBackup(Errand.Backup.newBuilder().setTimestamp(timestamp)));
+    }
+
+    /** Reads every byte of the backup, and throws unless it is whole. */
+    public Progress check(String url) {
+        return run(
+                url, options.toBuilder().setRestore(Errand.Restore.newBuilder().setOnlyCheck(true)));
+    }
+
+    /** Checks the backup, and loads it into this cluster, which must be empty and may be of any size. */
+    public Progress restore(String url) {
+        return run(url, options.toBuilder().setRestore(Errand.Restore.getDefaultInstance()));
+    }
+
+    /** Loads only the keys in these ranges, into a cluster that is in use. A key that has a value keeps it. */
+    public Progress refill(String url, List<Range> ranges) {
+        if (ranges.isEmpty()) {
+            throw new IllegalArgumentException("no range to refill");
+        }
+        Errand.Restore.Builder restore = Errand.Restore.newBuilder();
+        ranges.forEach(range ->
+                restore.addRanges(KeyGap.newBuilder().setFirst(range.first()).setLast(range.last())));
+        return run(url, options.toBuilder().setRestore(restore));
+    }
+
+    private Progress run(String url, Errand.Builder errand) {
+        errand.setUrl(url).setId(new SecureRandom().nextLong());
+        return progress(director.run(errand.build(), state -> listener.accept(progress(state))));
+    }
+
+    private static Progress progress(ErrandState state) {
+        return new Progress(
+                state.getTimestamp(),
+                state.getKeys(),
+                state.getBytes(),
+                state.getPartsDone(),
+                state.getParts(),
+                state.getChecking(),
+                state.getGapsList().stream().map(Gap::decode).toList());
+    }
+}

@@ -1,0 +1,127 @@
+package io.lhstore.client.admin;
+
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.Scan;
+import io.lhstore.client.UnavailableException;
+import io.lhstore.client.driver.Driver;
+import io.lhstore.client.driver.Pager;
+import io.lhstore.client.driver.ScanPages;
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Errand;
+import io.lhstore.protocol.wire.ErrandState;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The steps of backup and restore, in the terms of the wire protocol. Applications use {@link Backups}. */
+public final class Copying {
+    /** The node did not answer, so another should do the errand. */
+    public static final class SilentNodeException extends Exception {
+        private static final long serialVersionUID = 1;
+
+        SilentNodeException(UnavailableException cause) {
+            super(cause.getMessage(), cause);
+        }
+    }
+
+    private static final int FEATURE_LEVEL = 2;
+    private static final int SILENCE_MILLIS = 5000;
+    private static final int MOST_TAKE_OVERS = 10;
+    private static final int LONGEST_POLL_MILLIS = 250;
+
+    private final Driver driver;
+    private final Cluster cluster;
+
+    Copying(Driver driver, Cluster cluster) {
+        this.driver = driver;
+        this.cluster = cluster;
+    }
+
+    public Layout layout() {
+        return cluster.layout();
+    }
+
+    /** @throws RefusedException while the cluster has a node that can't load keys or run errands */
+    public Layout upgradedLayout() {
+        Layout layout = layout();
+        if (layout.featureLevel() < FEATURE_LEVEL) {
+            throw new RefusedException("this needs feature level " + FEATURE_LEVEL + ": finish upgrading the nodes");
+        }
+        return layout;
+    }
+
+    /** The caller keeps the timestamp readable. */
+    public Pager pages(long timestamp, Scan scan) {
+        return ScanPages.of(driver, timestamp, scan);
+    }
+
+    /** Commits the entries, which are in key order, except where a key has a value or was deleted after {@code since}. */
+    public void load(List<Response.Entry> entries, long since) {
+        for (int next = 0; next < entries.size(); ) {
+            Response answer = Driver.join(cluster.ask(
+                    null,
+                    Request.newBuilder()
+                            .setKey(entries.get(next).getKey())
+                            .setTimestamp(since)
+                            .setLoad(Request.Load.newBuilder().addAllEntries(entries.subList(next, entries.size())))));
+            do {
+                next++;
+            } while (next < entries.size() && !entries.get(next).getKey().equals(answer.getResume()));
+        }
+    }
+
+    /** Has that node do the errand, and waits for its end. */
+    public ErrandState run(String address, Errand errand, Consumer<ErrandState> progress) throws SilentNodeException {
+        Request request = Request.newBuilder()
+                .setAdmin(AdminRequest.newBuilder().setErrand(errand))
+                .build();
+        for (long waited = 0; ; ) {
+            ErrandState state;
+            try {
+                state = Driver.join(cluster.ask(address, request, SILENCE_MILLIS))
+                        .getErrand();
+            } catch (UnavailableException e) {
+                throw new SilentNodeException(e);
+            }
+            if (!state.getTrouble().isEmpty()) {
+                throw new UnavailableException(state.getTrouble());
+            }
+            progress.accept(state);
+            if (state.getDone()) {
+                return state;
+            }
+            long pause = Math.min(2 + waited / 8, LONGEST_POLL_MILLIS);
+            Cluster.pause(pause);
+            waited += pause;
+        }
+    }
+
+    /** The addresses of the storage nodes that are up. */
+    public static List<String> workers(Layout layout) {
+        return layout.members().stream()
+                .filter(member -> member.getRole() == Member.Role.ANY)
+                .filter(member -> member.getState() == Member.State.UP || member.getState() == Member.State.DRAINING)
+                .map(Member::getAddress)
+                .toList();
+    }
+
+    /** Has any node direct the errand. If that one falls silent, another goes on from what is done. */
+    ErrandState direct(Errand errand, Consumer<ErrandState> progress) {
+        String silence = "no storage node is up";
+        for (int takeOvers = 0; takeOvers < MOST_TAKE_OVERS; takeOvers++) {
+            List<String> nodes = workers(upgradedLayout());
+            if (nodes.isEmpty()) {
+                break;
+            }
+            try {
+                return run(nodes.get(Math.floorMod(errand.getId() + takeOvers, nodes.size())), errand, progress);
+            } catch (SilentNodeException e) {
+                silence = String.valueOf(e.getMessage());
+            }
+        }
+        throw new UnavailableException(silence);
+    }
+}

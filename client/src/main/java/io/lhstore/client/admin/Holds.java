@@ -1,0 +1,90 @@
+package io.lhstore.client.admin;
+
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.Snapshot;
+import io.lhstore.client.driver.BlockingTransaction;
+import io.lhstore.client.driver.Driver;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.HoldOrder;
+import io.lhstore.protocol.wire.Request;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * Named timestamps that stay readable for a time, with no process alive. Nothing that was overwritten since the oldest
+ * is cleaned up, so disks fill at the rate of the writes. Under TLS, all but {@link #list} need the admin certificate.
+ */
+public final class Holds {
+    /** Pass the timestamp to {@code Store.snapshotAt}. */
+    public record Hold(String name, long timestamp, Instant until) {}
+
+    private final Driver driver;
+    private final Cluster cluster;
+
+    Holds(Driver driver, Cluster cluster) {
+        this.cluster = cluster;
+        this.driver = driver;
+    }
+
+    /**
+     * Holds the newest snapshot.
+     *
+     * @throws RefusedException if the name is taken
+     */
+    public Hold create(String name, Duration duration) {
+        try (Snapshot now = BlockingTransaction.begin(driver)) {
+            return create(name, now, duration);
+        }
+    }
+
+    /** Holds a snapshot that is open. If that name holds it already, the hold is renewed. */
+    public Hold create(String name, Snapshot snapshot, Duration duration) {
+        return keep(name, snapshot.timestamp(), duration);
+    }
+
+    /**
+     * Makes it end that long from now.
+     *
+     * @throws RefusedException if there is no such hold, or it has ended
+     */
+    public Hold renew(String name, Duration duration) {
+        return keep(name, 0, duration);
+    }
+
+    /** Returns false if there was no such hold. */
+    public boolean release(String name) {
+        boolean held = list().stream().anyMatch(hold -> hold.name().equals(name));
+        if (held) {
+            order(HoldOrder.newBuilder().setName(name));
+        }
+        return held;
+    }
+
+    /** The oldest first. */
+    public List<Hold> list() {
+        return order(HoldOrder.newBuilder());
+    }
+
+    private Hold keep(String name, long timestamp, Duration duration) {
+        if (name.isEmpty() || duration.compareTo(Duration.ofMillis(1)) < 0 || duration.toDays() > 365) {
+            throw new IllegalArgumentException("a hold needs a name, and a time from a millisecond to a year");
+        }
+        return order(HoldOrder.newBuilder()
+                        .setName(name)
+                        .setTimestamp(timestamp)
+                        .setMillis(duration.toMillis()))
+                .stream()
+                .filter(hold -> hold.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new RefusedException("the hold " + name + " has ended already"));
+    }
+
+    private List<Hold> order(HoldOrder.Builder order) {
+        Request.Builder request =
+                Request.newBuilder().setAdmin(AdminRequest.newBuilder().setHold(order));
+        return Driver.join(cluster.ask(null, request)).getHoldsList().stream()
+                .map(hold -> new Hold(hold.getName(), hold.getTimestamp(), Instant.ofEpochMilli(hold.getUntilMillis())))
+                .toList();
+    }
+}

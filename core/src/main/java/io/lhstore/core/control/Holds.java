@@ -1,0 +1,71 @@
+package io.lhstore.core.control;
+
+import io.lhstore.protocol.wire.HoldOrder;
+import io.lhstore.protocol.wire.NamedHold;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The named holds, with the changes that the table does not show yet. A wrong clock can only end one early or late. */
+final class Holds {
+    /** Every delta of the table carries them all. */
+    private static final int MOST = 100;
+
+    /** The oldest first. */
+    private final List<NamedHold> holds;
+
+    private final LongSupplier fence;
+
+    Holds(List<NamedHold> inTable, LongSupplier fence) {
+        this.fence = fence;
+        holds = new ArrayList<>(inTable);
+    }
+
+    List<NamedHold> all() {
+        return holds;
+    }
+
+    /** The fence may rise this far. */
+    long limit(long collectable) {
+        return holds.isEmpty()
+                ? collectable
+                : Math.min(collectable, holds.getFirst().getTimestamp());
+    }
+
+    void expire(long wallMillis) {
+        holds.removeIf(hold -> hold.getUntilMillis() <= wallMillis);
+    }
+
+    /** Returns why not, or null. */
+    @Nullable
+    String grant(HoldOrder order, long wallMillis) {
+        NamedHold held = holds.stream()
+                .filter(hold -> hold.getName().equals(order.getName()))
+                .findFirst()
+                .orElse(null);
+        if (order.getMillis() == 0) {
+            holds.remove(held);
+            return null;
+        }
+        if (held != null && order.getTimestamp() != 0 && order.getTimestamp() != held.getTimestamp()) {
+            return "there is a hold named " + order.getName() + " already: renew or release it";
+        } else if (held == null && order.getTimestamp() == 0) {
+            return "there is no hold named " + order.getName() + ": it may have ended";
+        } else if (held == null && order.getTimestamp() < fence.getAsLong()) {
+            return "timestamp " + order.getTimestamp() + " is too old to hold: clean-up has reached "
+                    + fence.getAsLong();
+        } else if (held == null && holds.size() == MOST) {
+            return "there are " + MOST + " holds already";
+        }
+        holds.remove(held);
+        holds.add(NamedHold.newBuilder()
+                .setName(order.getName())
+                .setTimestamp(held == null ? order.getTimestamp() : held.getTimestamp())
+                .setUntilMillis(wallMillis + order.getMillis())
+                .build());
+        holds.sort(Comparator.comparingLong(NamedHold::getTimestamp));
+        return null;
+    }
+}

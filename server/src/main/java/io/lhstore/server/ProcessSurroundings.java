@@ -1,0 +1,51 @@
+package io.lhstore.server;
+
+import io.lhstore.backup.NodeErrands;
+import io.lhstore.core.node.Surroundings;
+import io.lhstore.protocol.wire.Errand;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.transport.Tls;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What a real node's process adds to the node: errands, and a watch on the certificates. */
+record ProcessSurroundings(NodeErrands errands, @Nullable Tls tls) implements Surroundings {
+    private static final Duration NOTICE = Duration.ofDays(30);
+
+    @Override
+    public Response.Builder run(Errand errand) {
+        return errands.ask(errand);
+    }
+
+    @Override
+    public List<String> warnings() {
+        List<String> warnings = new ArrayList<>();
+        if (tls != null) {
+            Instant soon = Instant.now().plus(NOTICE);
+            Instant own = tls.certificate().getNotAfter().toInstant();
+            if (own.isBefore(soon)) {
+                warnings.add("its certificate expires at " + own + ": renew it");
+            }
+            tls.callerExpiry()
+                    .filter(end -> end.isBefore(soon) && !end.equals(own))
+                    .ifPresent(end -> warnings.add("a caller's certificate expires at " + end + ": renew it"));
+        }
+        return warnings;
+    }
+
+    Map<String, Long> metrics() {
+        Map<String, Long> metrics = new TreeMap<>();
+        if (tls != null) {
+            metrics.put(
+                    "certificate_expiry_seconds",
+                    tls.certificate().getNotAfter().toInstant().getEpochSecond());
+            tls.callerExpiry().ifPresent(end -> metrics.put("caller_certificate_expiry_seconds", end.getEpochSecond()));
+        }
+        return metrics;
+    }
+}
