@@ -1,5 +1,7 @@
 package io.lhstore.examples;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,11 +34,13 @@ final class Page {
     /** The text of the first link to each other page. The parser finds the page's encoding by itself. */
     static Map<String, String> links(String url, byte[] html) {
         Map<String, String> links = new TreeMap<>();
-        try {
+        Set<String> seen = new HashSet<>();
+try {
             for (Element link :
                     Jsoup.parse(new ByteArrayInputStream(html), null, url).getElementsByTag("a")) {
-                String href = link.attr("href");
-                String target = href.startsWith("#") ? "" : withoutFragment(link.absUrl("href"));
+                // To resolve a URL costs more than to parse it, and most links repeat an earlier one.
+String href = withoutFragment(link.attr("href"));
+String target = !href.isEmpty() && seen.add(href) ? withoutFragment(link.absUrl("href")) : "";
                 if (target.startsWith("http") && target.length() <= LONGEST_URL && !target.equals(url)) {
                     links.computeIfAbsent(target, unused -> shortened(link.text()));
                 }

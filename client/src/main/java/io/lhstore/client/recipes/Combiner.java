@@ -1,5 +1,8 @@
 package io.lhstore.client.recipes;
 
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.ConcurrentHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lhstore.client.Entry;
@@ -38,13 +41,13 @@ import java.util.concurrent.atomic.AtomicLong;
  * }</pre>
  */
 public final class Combiner {
-    private static final int DEFAULT_QUEUES = 8;
+    private static final int DEFAULT_QUEUES = 4;
 
     /** One notification covers the additions to a queue that started in such a time, so a fold never lists older ones. */
-    private static final long SLOT = Timestamps.ofMillis(250);
+    private static final long SLOT = Timestamps.ofMillis(1000);
 
     private static final int RECORD_BYTES = 64 << 10;
-    private static final int KEYS_PER_FOLD = 2000;
+    private static final int KEYS_PER_FOLD = 5000;
     private static final AtomicLong RECORDS = new AtomicLong();
 
     /** A number that a fold has changed. */
@@ -59,7 +62,7 @@ public final class Combiner {
     private final String name;
     private final int queues;
 
-    /** With 8 queues. The name is that of its observer. */
+    /** With 4 queues. The name is that of its observer. */
     public Combiner(Store store, String name) {
         this(store, name, DEFAULT_QUEUES);
     }
@@ -114,7 +117,18 @@ public final class Combiner {
 
     /** Folds until the worker is closed, and tells the listener. If that throws, the fold is tried again later. */
     public Observers.Worker run(int concurrency, Listener listener) {
-        return store.observers().run(name, concurrency, (transaction, slot) -> fold(transaction, slot, listener));
+        Map<Key, Lock> turns = new ConcurrentHashMap<>();
+return store.observers().run(name, concurrency, (transaction, slot) -> {
+// Two slots of a queue share their busiest keys, so of two folds at once, one would be wasted.
+Lock turn = turns.computeIfAbsent(Key.of(slot.row()), queue -> new ReentrantLock(true));
+turn.lock();
+try {
+fold(transaction, slot, listener);
+transaction.commit();
+} finally {
+turn.unlock();
+}
+});
     }
 
     private void enqueue(Transaction transaction, int queue, byte[] record) {
