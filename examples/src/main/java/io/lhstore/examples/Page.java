@@ -1,14 +1,14 @@
 package io.lhstore.examples;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jsoup.Jsoup;
@@ -35,12 +35,12 @@ final class Page {
     static Map<String, String> links(String url, byte[] html) {
         Map<String, String> links = new TreeMap<>();
         Set<String> seen = new HashSet<>();
-try {
+        try {
             for (Element link :
                     Jsoup.parse(new ByteArrayInputStream(html), null, url).getElementsByTag("a")) {
                 // To resolve a URL costs more than to parse it, and most links repeat an earlier one.
-String href = withoutFragment(link.attr("href"));
-String target = !href.isEmpty() && seen.add(href) ? withoutFragment(link.absUrl("href")) : "";
+                String href = withoutFragment(link.attr("href"));
+                String target = !href.isEmpty() && seen.add(href) ? withoutFragment(link.absUrl("href")) : "";
                 if (target.startsWith("http") && target.length() <= LONGEST_URL && !target.equals(url)) {
                     links.computeIfAbsent(target, unused -> shortened(link.text()));
                 }

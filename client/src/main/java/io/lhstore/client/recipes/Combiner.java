@@ -1,8 +1,5 @@
 package io.lhstore.client.recipes;
 
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.ConcurrentHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lhstore.client.Entry;
@@ -20,7 +17,10 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Numbers at any keys, to which any number of transactions may add without conflicting: in-link counts, scores, word
@@ -118,17 +118,17 @@ public final class Combiner {
     /** Folds until the worker is closed, and tells the listener. If that throws, the fold is tried again later. */
     public Observers.Worker run(int concurrency, Listener listener) {
         Map<Key, Lock> turns = new ConcurrentHashMap<>();
-return store.observers().run(name, concurrency, (transaction, slot) -> {
-// Two slots of a queue share their busiest keys, so of two folds at once, one would be wasted.
-Lock turn = turns.computeIfAbsent(Key.of(slot.row()), queue -> new ReentrantLock(true));
-turn.lock();
-try {
-fold(transaction, slot, listener);
-transaction.commit();
-} finally {
-turn.unlock();
-}
-});
+        return store.observers().run(name, concurrency, (transaction, slot) -> {
+            // Two slots of a queue share their busiest keys, so of two folds at once, one would be wasted.
+            Lock turn = turns.computeIfAbsent(Key.of(slot.row()), queue -> new ReentrantLock(true));
+            turn.lock();
+            try {
+                fold(transaction, slot, listener);
+                transaction.commit();
+            } finally {
+                turn.unlock();
+            }
+        });
     }
 
     private void enqueue(Transaction transaction, int queue, byte[] record) {
