@@ -4,12 +4,20 @@ import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.client.admin.Casualty;
 import io.lhstore.client.admin.Loss;
 import io.lhstore.client.admin.Recovery;
+import io.lhstore.client.engine.Backlogs;
+import io.lhstore.core.runtime.Messages;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Command;
+import io.lhstore.protocol.wire.Commands;
+import io.lhstore.protocol.wire.LogEntry;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Rebuild;
@@ -65,6 +73,10 @@ class RecoveryFaultsTest extends Script {
         startWith(3, 1);
         List<String> keys =
                 IntStream.range(0, 4).mapToObj(i -> keyIn(i, 4, "k")).toList();
+        ObserverDefinition.Builder observer =
+                ObserverDefinition.newBuilder().setName("all").setColumnPrefix(ByteString.EMPTY);
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setDefineObserver(observer)));
+        seconds(2);
         keys.forEach(key -> put(key, key));
         seconds(1);
         survivor.crash();
@@ -74,6 +86,42 @@ class RecoveryFaultsTest extends Script {
 
         assertThat(recover().rebuilt).hasSizeGreaterThanOrEqualTo(4).allMatch(loss -> loss.survivor() == id(survivor));
         keys.forEach(key -> assertThat(get(key)).isEqualTo(key));
+        assertThat(await(on(someone, () -> Backlogs.ofAll(someone.engine))))
+                .extracting(bucket -> bucket.getObservers(0).getPending())
+                .containsExactly(1L, 1L, 1L, 1L);
+    }
+
+    @Test
+    void aSplitAtTheEndOfTheSurvivorsLogIsRebuiltWithItsChild() {
+        startWith(3, 1);
+        String key = keyIn(1, 2, "k");
+        put(key, "kept");
+        Hold<RaftMessage> split = hold(
+                RaftMessage.class,
+                message -> message.getGroup() == 0
+                        && message.getEntriesList().stream().anyMatch(RecoveryFaultsTest::isSplit));
+        for (int i = 0; !split.hasCaught(); i++) {
+            put("filler" + i + "/", ".".repeat(10_000));
+            seconds(2);
+        }
+        Hold<RaftMessage> answers =
+                hold(RaftMessage.class, message -> message.getGroup() == 0).from(survivor.port());
+        isolate(doomed.getLast().port());
+        split.release();
+        world.run(SECOND / 10);
+        doomed.forEach(Host::destroy);
+        answers.stopCatching();
+        cluster.add(Member.Role.ANY);
+        cluster.add(Member.Role.ANY);
+
+        assertThat(recover().rebuilt).extracting(Loss::group, Loss::level).containsExactly(tuple(0, 0));
+        assertThat(cluster.leader(1)).contains(survivor);
+        assertThat(get(key)).isEqualTo("kept");
+    }
+
+    private static boolean isSplit(LogEntry entry) {
+        return Messages.parse(Commands.parser(), entry.getCommand()).getCommandsList().stream()
+                .anyMatch(command -> command.getKind() == Command.Kind.SPLIT);
     }
 
     @Test

@@ -120,7 +120,10 @@ final class Losses {
         int intact = voters.size() - down.size() - emptied.size();
         Copy survivor = best != null ? best : unsplitAncestor(group);
         // An emptied node knows of a group only once the table or another replica has told it.
-        if (led.contains(group) || (2 * intact > voters.size() && best != null)) {
+        boolean mayElect = 2 * intact > voters.size() && best != null;
+        // Its other voters can't take a snapshot while they wait for their lost parent to split.
+        boolean orphan = layout.placement(group) == null && survivors.containsKey(Lh.parent(group));
+        if (led.contains(group) || (mayElect && !orphan)) {
             return;
         }
         if (survivor == null) {

@@ -204,15 +204,19 @@ public final class Bucket implements Machine {
                 .setIndex(entry.getIndex())
                 .setTerm(entry.getTerm())
                 .build());
-        int childNumber = Lh.child(number, level++);
+        int child = Lh.child(number, level);
+        replica.fork(child, new Bucket(child, splitOff(), rows, services));
+    }
+
+    @Override
+    public BucketState splitOff() {
+        level++;
         Range kept = range();
         List<Command> moved = locks.values().stream()
                 .filter(lock -> !kept.contains(Keys.position(lock.getKey())))
                 .toList();
         moved.forEach(lock -> unlock(lock.getLock()));
-        BucketState.Builder inherited = image().setPending(pending.splitOff(kept));
-        Bucket child = new Bucket(childNumber, inherited.addAllLocks(moved).build(), rows, services);
-        replica.fork(childNumber, child);
+        return image().setPending(pending.splitOff(kept)).addAllLocks(moved).build();
     }
 
     private BucketState.Builder image() {

@@ -35,6 +35,11 @@ public interface Machine {
         return 0;
     }
 
+    /** Of a bucket: goes up a level, and gives what {@link #save} would for the child. */
+    default MessageLite splitOff() {
+        throw new UnsupportedOperationException("only a bucket splits");
+    }
+
     /** Of a bucket: where its split entries are in the log. */
     default List<LogPoint> splits() {
         return List.of();

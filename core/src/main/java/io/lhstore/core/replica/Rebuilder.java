@@ -4,7 +4,6 @@ import com.google.protobuf.MessageLite;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.protocol.Generations;
 import io.lhstore.protocol.Groups;
-import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Timestamps;
@@ -49,14 +48,14 @@ public final class Rebuilder {
     public @Nullable String run() {
         levels.keySet().removeIf(group -> replicas.encounter(group).raft().lastIndex() >= first);
         for (int group : levels.keySet()) {
-            int leader = replicas.encounter(group).raft().leaderId();
-            if (leader != 0) {
+            Replica replica = replicas.encounter(group);
+            int leader = replica.raft().leaderId();
+            if (leader != 0 && (leader != context.self() || replica.service() != null)) {
                 return "%s is not lost: node %d hears from its leader, node %d"
                         .formatted(Groups.name(group), context.self(), leader);
             }
         }
-        // What the survivor has acknowledged may have been committed without its hearing so.
-        levels.keySet().forEach(group -> replicas.encounter(group).applyWholeLog());
+        new TreeMap<>(levels).forEach(this::catchUp);
         while (!levels.isEmpty()) {
             Map.Entry<Integer, Integer> next = levels.pollFirstEntry();
             Replica replica = replicas.encounter(next.getKey());
@@ -65,14 +64,22 @@ public final class Rebuilder {
             switch (replica.group()) {
                 case Groups.CONTROL -> replica.beginGeneration(first, table());
                 case Groups.ORACLE -> replica.beginGeneration(first, ceiling(saved));
-                default ->
-                    rebuild(
-                            replica,
-                            saved instanceof BucketState state ? state : empty(replica, next.getValue()),
-                            next.getValue());
+                default -> rebuild(replica, saved != null ? saved : empty(replica, next.getValue()), next.getValue());
             }
         }
         return null;
+    }
+
+    /** What the survivor has acknowledged may have been committed without its hearing so, a split included. */
+    private void catchUp(int group, int level) {
+        Replica replica = replicas.encounter(group);
+        replica.applyWholeLog();
+        Machine machine = replica.machine();
+        for (int split = level; machine != null && split < machine.level(); split++) {
+            if (replicas.encounter(Lh.child(group, split)).machine() != null) {
+                levels.putIfAbsent(Lh.child(group, split), split + 1);
+            }
+        }
     }
 
     /** Every entry is given as changed, since a node may have followed the lost history further than this one. */
@@ -103,32 +110,30 @@ public final class Rebuilder {
     }
 
     /** The halves that the bucket has split off since are rebuilt from the same rows if they are lost too. */
-    private void rebuild(Replica replica, BucketState survived, int level) {
-        replica.beginGeneration(first, narrow(survived, replica.group(), Math.max(level, survived.getLevel())));
-        for (int missed = survived.getLevel(); missed < level; missed++) {
-            Replica child = replicas.encounter(Lh.child(replica.group(), missed));
-            Integer childLevel = levels.remove(child.group());
+    private void rebuild(Replica replica, MessageLite survived, int level) {
+        Machine bucket = replicas.loader.load(replica.group(), survived.toByteString());
+        Map<Integer, MessageLite> children = new TreeMap<>();
+        while (bucket.level() < level) {
+            children.put(Lh.child(replica.group(), bucket.level()), bucket.splitOff());
+        }
+        BucketState state = (BucketState) bucket.save();
+        replica.beginGeneration(
+                first,
+                state.toBuilder()
+                        .setFence(Math.max(state.getFence(), timestamp))
+                        .setDoubt(timestamp)
+                        .clearSplits()
+                        .build());
+        children.forEach((group, half) -> {
+            Replica child = replicas.encounter(group);
+            Integer childLevel = levels.remove(group);
             if (childLevel != null) {
-                rebuild(child, narrow(survived, child.group(), missed + 1), childLevel);
+                rebuild(child, half, childLevel);
             } else {
                 // Claims the rows, in order to drop them.
-                child.beginInstall(missed + 1);
+                child.beginInstall(Lh.level(group) + 1);
                 child.discard();
             }
-        }
-    }
-
-    private BucketState narrow(BucketState state, int bucket, int level) {
-        Range range = Range.of(bucket, level);
-        return state.toBuilder()
-                .setLevel(level)
-                .setFence(Math.max(state.getFence(), timestamp))
-                .setDoubt(timestamp)
-                .clearSplits()
-                .clearLocks()
-                .addAllLocks(state.getLocksList().stream()
-                        .filter(lock -> range.contains(Keys.position(lock.getKey())))
-                        .toList())
-                .build();
+        });
     }
 }
