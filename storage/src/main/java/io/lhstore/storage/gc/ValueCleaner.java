@@ -132,12 +132,12 @@ public final class ValueCleaner {
 
     /**
      * Retired files take space until the safe point passes them, and a snapshot may hold it for hours. So moves go into
-     * the reserve only when nothing else would bring space back, or when the node refuses writes anyway.
+     * the reserve only when nothing else would bring space back.
      */
     private boolean hasRoomToMove(long bytes) {
-        long spare = disk.spareBytes();
+        
         long retired = retiredBytes();
-        return 2 * bytes + retired / 2 <= (spare > 0 && retired > 0 ? spare : disk.freeBytes());
+        return 2 * bytes + retired / 2 <= (retired > 0 ? disk.spareBytes() : disk.freeBytes());
     }
 
     private double leastRatioToClean() {
