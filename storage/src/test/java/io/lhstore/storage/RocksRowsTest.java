@@ -230,17 +230,17 @@ class RocksRowsTest extends RowsContract {
         writeAll(count, i -> new Version(key("row" + i, ""), 9, 10, noise(random, valueBytes)));
         rows.flush();
         LongSupplier fileBytes = () -> metric("rows_value_file_bytes") + metric("rows_table_file_bytes");
-        long before = fileBytes.getAsLong();
+        long live = metric("rows_live_bytes");
+assertThat(fileBytes.getAsLong()).isGreaterThan(live);
         if (moved) {
             IntStream.range(0, 16).forEach(i -> write(new Clear(Range.of(4 * i + 1, 6))));
         } else {
             writeAll(count / 4, i -> version(key("row" + 4 * i, ""), 20, null));
         }
         AtomicLong safePoint = new AtomicLong(1 << 30);
-        while (fileBytes.getAsLong() > before * 8 / 10) {
-            rows.collect(safePoint.incrementAndGet());
-
-            Thread.sleep(10);
+        while (fileBytes.getAsLong() > live * 9 / 10) {
+rows.collect(safePoint.incrementAndGet());
+Thread.sleep(10);
         }
         assertThat(drain(restart().export(Range.ALL)).size()).isCloseTo(count * 3 / 4, withinPercentage(2));
     }
