@@ -1,24 +1,24 @@
 package io.lhstore.storage;
 
-import io.lhstore.storage.rocks.Database;
-import io.lhstore.storage.os.Disk;
-import io.lhstore.core.io.Encoding;
-import java.nio.file.Files;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.nio.file.Path;
-import io.lhstore.core.io.Rows;
-import io.lhstore.core.io.RowChange.SaveCheckpoint;
-import io.lhstore.storage.rocks.State;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import static io.lhstore.core.io.RowsContract.key;
 import static io.lhstore.core.io.RowsContract.version;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.core.io.Encoding;
+import io.lhstore.core.io.RowChange.SaveCheckpoint;
 import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.io.Rows;
+import io.lhstore.storage.os.Disk;
+import io.lhstore.storage.rocks.Database;
+import io.lhstore.storage.rocks.State;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** In format 1 a value file holds keys from anywhere, and its range is not saved. */
 class Format1Test {
@@ -33,7 +33,10 @@ class Format1Test {
     private final long[] commits = new long[KEYS];
 
     private Version newest(int i) {
-        return version(key("row" + i, ""), commits[i], (i + ":" + commits[i] + " ").repeat(400).substring(0, 1400));
+        return version(
+                key("row" + i, ""),
+                commits[i],
+                (i + ":" + commits[i] + " ").repeat(400).substring(0, 1400));
     }
 
     private void write(Rows rows, IntStream keys, long commit) {

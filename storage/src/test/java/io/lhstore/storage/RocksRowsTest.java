@@ -231,7 +231,7 @@ class RocksRowsTest extends RowsContract {
         rows.flush();
         LongSupplier fileBytes = () -> metric("rows_value_file_bytes") + metric("rows_table_file_bytes");
         long live = metric("rows_live_bytes");
-assertThat(fileBytes.getAsLong()).isGreaterThan(live);
+        assertThat(fileBytes.getAsLong()).isGreaterThan(live);
         if (moved) {
             IntStream.range(0, 16).forEach(i -> write(new Clear(Range.of(4 * i + 1, 6))));
         } else {
@@ -239,8 +239,8 @@ assertThat(fileBytes.getAsLong()).isGreaterThan(live);
         }
         AtomicLong safePoint = new AtomicLong(1 << 30);
         while (fileBytes.getAsLong() > live * 9 / 10) {
-rows.collect(safePoint.incrementAndGet());
-Thread.sleep(10);
+            rows.collect(safePoint.incrementAndGet());
+            Thread.sleep(10);
         }
         assertThat(drain(restart().export(Range.ALL)).size()).isCloseTo(count * 3 / 4, withinPercentage(2));
     }

@@ -23,14 +23,15 @@ import org.rocksdb.RocksDBException;
  * its live bytes goes first, one {@link Evacuation} at a time.
  */
 public final class ValueCleaner {
-    private static final long MIN_BYTES_PER_CALL = 2 << 20;
+    private static final long MIN_BYTES_PER_CALL = 1 << 20;
     private static final long MAX_BYTES_PER_CALL = 128 << 20;
     private static final long RETURNED_BYTES_PER_CALL = 48 << 20;
 
-    /** So many bytes of keys and values are passed for each that is written, and more if that does not keep up. */
+    /** So many bytes of keys and values are passed for each that is written. */
     private static final int PASSED_PER_WRITTEN = 8;
 
     private static final int CALLS_FOR_EXCESS = 256;
+    private static final int HASTE = 4;
 
     private static final long SLACK_BYTES = 1 << 20;
 
@@ -83,13 +84,7 @@ public final class ValueCleaner {
         try {
             values.free(floor, disk.freeBytes());
             census.refresh();
-            // The pace follows what is written, so that the cleaner never takes a core from the commits at once.
-            long budget = Math.clamp(
-                    PASSED_PER_WRITTEN * takeFreshBytes()
-                            + Math.max(0, excessBytes()) / CALLS_FOR_EXCESS
-                            + Math.min(sample.removedLargeBytes(), RETURNED_BYTES_PER_CALL),
-                    MIN_BYTES_PER_CALL,
-                    MAX_BYTES_PER_CALL);
+            long budget = budgetBytes();
             while (budget > 0) {
                 Evacuation evacuation = running == null ? begin() : running;
                 if (evacuation == null) {
@@ -102,6 +97,19 @@ public final class ValueCleaner {
         } catch (IOException e) {
             throw values.failure(e);
         }
+    }
+
+    /**
+     * The pace follows what is written, so that the cleaner does not take a core from the commits at once. It rises with
+     * the excess of garbage, and steeply as the spare space runs out.
+     */
+    private long budgetBytes() {
+        long excess = Math.max(0, excessBytes());
+        double haste = 1 + (double) HASTE * excess / Math.max(1, disk.spareBytes());
+        double bytes = haste * (MIN_BYTES_PER_CALL + PASSED_PER_WRITTEN * takeFreshBytes())
+                + (double) excess / CALLS_FOR_EXCESS
+                + Math.min(sample.removedLargeBytes(), RETURNED_BYTES_PER_CALL);
+        return (long) Math.min(bytes, (double) MAX_BYTES_PER_CALL);
     }
 
     private long takeFreshBytes() {
@@ -135,7 +143,7 @@ public final class ValueCleaner {
      * the reserve only when nothing else would bring space back.
      */
     private boolean hasRoomToMove(long bytes) {
-        
+
         long retired = retiredBytes();
         return 2 * bytes + retired / 2 <= (retired > 0 ? disk.spareBytes() : disk.freeBytes());
     }
