@@ -48,6 +48,8 @@ The search reads every node's rows once, since a primary does not name its secon
   Nodes now list the groups.
 - A new control group gives every member the benefit of the doubt, so it chose the dead nodes as its own replicas, and then
   refused to remove them. The order now names them.
+- A split at the end of a survivor's log made a child whose other voters looked intact. They refused its snapshots while their
+  stale parents claimed the range, and the table could not delete those before it heard from the child. It is now rebuilt with its parent.
 - One look at the locks missed a bucket between two leaders. The command looks until it has seen each group serve.
 
 Six local nodes, `bench crawl` at 300 a second, two nodes killed: 13 of 64 buckets were lost, and served 4.5 s after the command
