@@ -194,7 +194,10 @@ public final class LocalCluster implements AutoCloseable {
         ports = options.port == 0 ? FreePorts.claim(options.nodes) : null;
         int first = ports == null ? options.port : ports.first();
         long memory = MemoryBudget.shareOfMachine(options.nodes).bytes();
-        Launch template = new Launch("", "", memory, List.of(), List.of(), "");
+        // With more nodes than cores, their optimizing compilers would take the machine for minutes.
+        boolean crowded = options.nodes > Runtime.getRuntime().availableProcessors();
+        List<String> jvmOptions = crowded ? List.of("-XX:TieredStopAtLevel=1") : List.of();
+        Launch template = new Launch("", "", memory, List.of(), jvmOptions, "");
         List<Launch> launches = IntStream.rangeClosed(1, options.nodes)
                 .mapToObj(node -> launch(node, first + node - 1, template))
                 .toList();
