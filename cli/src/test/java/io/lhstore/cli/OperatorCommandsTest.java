@@ -49,6 +49,9 @@ class OperatorCommandsTest {
                 .contains(cli.addresses().split(","))
                 .containsOnlyOnce("leader");
 
+        cli.run("put", "a\nb", "1").ok();
+        assertThat(cli.run("top").ok()).contains("a\\nb", "BUSY", "largest buckets");
+        cli.run("delete", "a\nb").ok();
         cli.run("node", "ok-to-stop", "2").ok();
         assertThat(cli.run("node", "ok-to-stop", "2", "3").code()).isEqualTo(1);
         cli.run("node", "ok-to-stop", "9").fails(2, "no node 9");

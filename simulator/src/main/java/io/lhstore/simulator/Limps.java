@@ -59,7 +59,10 @@ final class Limps {
                             .getVitalsBuilder()
                             .setWarming(false)
                             .setProbesAnswered(10)
-                            .addLags(Vitals.Lag.newBuilder().setNode(id).setMillis(2000));
+                            .addLags(Vitals.Lag.newBuilder()
+                                    .setNode(id)
+                                    .setMillis(2000)
+                                    .setSquares(400_000));
                 }
             }
             return forged.build();

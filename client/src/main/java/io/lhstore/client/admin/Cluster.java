@@ -14,9 +14,11 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,9 @@ final class Cluster {
             Request.Inspect.newBuilder().setAllReplicas(true).build();
 
     private static final int INSPECT_MILLIS = 3000;
+    /** For a node that the table calls down. A large cluster always has one, and every survey would wait for it. */
+    private static final int DOWN_MILLIS = 700;
+
     private static final int POLL_MILLIS = 50;
     private static final int OTHERS_ASKED = 8;
 
@@ -63,8 +68,13 @@ final class Cluster {
     }
 
     Answers inspect(List<String> addresses, Request.Inspect inspect) {
+        return inspect(addresses, inspect, Set.of());
+    }
+
+    private Answers inspect(List<String> addresses, Request.Inspect inspect, Set<String> down) {
         Map<String, CompletableFuture<Response>> asked = new LinkedHashMap<>();
-        addresses.forEach(address -> asked.put(address, inspect(address, inspect)));
+        addresses.forEach(address ->
+                asked.put(address, inspect(address, inspect, down.contains(address) ? DOWN_MILLIS : INSPECT_MILLIS)));
         Answers answers = new Answers(new LinkedHashMap<>(), new LinkedHashMap<>());
         asked.forEach((address, answer) -> {
             try {
@@ -76,9 +86,9 @@ final class Cluster {
         return answers;
     }
 
-    private CompletableFuture<Response> inspect(String address, Request.Inspect inspect) {
+    private CompletableFuture<Response> inspect(String address, Request.Inspect inspect, int millis) {
         Request request = Request.newBuilder().setInspect(inspect).build();
-        return ask(address, request, Math.min(INSPECT_MILLIS, driver.timeoutMillis()));
+        return ask(address, request, Math.min(millis, driver.timeoutMillis()));
     }
 
     /** The table of the first node, given or learned of, to show that it has one. Fails at once if none has. */
@@ -95,7 +105,7 @@ final class Cluster {
         List<CompletableFuture<Response>> asked = Stream.concat(
                         seeds().stream(), known.stream().limit(OTHERS_ASKED))
                 .distinct()
-                .map(seed -> inspect(seed, BRIEF).thenApply(response -> {
+                .map(seed -> inspect(seed, BRIEF, INSPECT_MILLIS).thenApply(response -> {
                     if (response.getInfo().getTableVersion() > 0) {
                         first.complete(seed);
                     }
@@ -144,7 +154,11 @@ final class Cluster {
     Survey survey(Request.Inspect inspect) {
         Layout layout = layout();
         List<Member> members = Survey.members(layout);
-        Survey survey = new Survey(layout, inspect, inspect(addresses(members), inspect));
+        Set<String> down = members.stream()
+                .filter(member -> member.getState() == Member.State.DOWN)
+                .map(Member::getAddress)
+                .collect(Collectors.toSet());
+        Survey survey = new Survey(layout, inspect, inspect(addresses(members), inspect, down));
         NodeInfo newest = survey.infos().stream()
                 .max(Comparator.comparingLong(NodeInfo::getTableVersion))
                 .orElse(NodeInfo.getDefaultInstance());

@@ -24,10 +24,12 @@ final class SlowNodes {
     /** With fewer answers, a window says nothing. */
     private static final int LEAST_ANSWERS = 3;
 
+    private static final int LEAST_RESENT = 4;
+    /** Linux's shortest time-out for a lost segment. */
+    private static final int RESEND_MILLIS = 200;
+
     private static final int TIMES_THE_MEDIAN = 4;
-    /** A node that does the work of another, or copies buckets, must be this many times later to be blamed. */
-    private static final int HELPER_ALLOWANCE = 3;
-    /** A bad window adds this much to a node's score, and a good one takes 1 away. */
+    /** A window at twice the limit adds this much to a node's score, one above it 1, and a good one takes 1 away. */
     private static final int BAD_WINDOW = 3;
 
     private static final int SLOW_SCORE = 4 * BAD_WINDOW;
@@ -43,7 +45,10 @@ final class SlowNodes {
 
         int answers;
         int stalledMillis;
-        long allegedMillis;
+        long segments;
+        long resent;
+        long allegedSquares;
+        long squares;
         long lateMillis;
         long diskMillis;
         boolean warming;
@@ -59,14 +64,20 @@ final class SlowNodes {
             slowAt = now;
         }
 
-        double meanLateMillis() {
-            return (double) lateMillis / answers;
+        /** The root of the mean square, so that rare long waits, as after a lost packet, count as the tail feels them. */
+        double lateness() {
+            return Math.max(Math.sqrt((double) squares / Math.max(1, answers)), lossMillis());
+        }
+
+        /** The same for its clients, each of whom waits for a time-out when a segment is lost. */
+        double lossMillis() {
+            return resent < LEAST_RESENT ? 0 : RESEND_MILLIS * Math.sqrt((double) resent / Math.max(resent, segments));
         }
 
         @Override
         public String toString() {
-            return "node %d %.1f (%d answers, disk %d, stalled %d)"
-                    .formatted(host.id, meanLateMillis(), answers, diskMillis, stalledMillis);
+            return "node %d %.1f (%d answers, disk %d, stalled %d, resent %d)"
+                    .formatted(host.id, lateness(), answers, diskMillis, stalledMillis, resent);
         }
     }
 
@@ -93,6 +104,8 @@ final class SlowNodes {
         pace.seen.addAll(vitals.getLagsList());
         pace.answers += vitals.getProbesAnswered();
         pace.stalledMillis += vitals.getStalledMillis();
+        pace.segments += vitals.getSegments();
+        pace.resent += vitals.getResentSegments();
         pace.warming = vitals.getWarming();
     }
 
@@ -105,15 +118,15 @@ final class SlowNodes {
         weighTestimony();
         List<Pace> judged = paces.values().stream()
                 .filter(pace -> pace.answers >= LEAST_ANSWERS && !pace.warming)
-                .sorted(Comparator.comparingDouble(Pace::meanLateMillis))
+                .sorted(Comparator.comparingDouble(Pace::lateness))
                 .toList();
-        LOG.debug("Mean lateness in ms: {}", judged);
+        LOG.debug("Lateness in ms: {}", judged);
         // Where many are short of time, the others could not take over from the worst.
         boolean overloaded = judged.stream().filter(this::isStalled).count() > Math.max(1, judged.size() / 3);
         for (Pace pace : judged.reversed()) {
-            double usual = judged.get((judged.size() - 1) / 2).meanLateMillis();
-            boolean bad = (!overloaded || isSlow(pace)) && isLate(pace, usual);
-            pace.score = Math.clamp(pace.score + (bad ? BAD_WINDOW : -1), 0, SLOW_SCORE);
+            double usual = judged.get((judged.size() - 1) / 2).lateness();
+            int points = overloaded && !isSlow(pace) ? -1 : points(pace, usual);
+            pace.score = Math.clamp(pace.score + points, 0, SLOW_SCORE);
             if (pace.score == SLOW_SCORE) {
                 convict(pace);
             }
@@ -125,7 +138,10 @@ final class SlowNodes {
             pace.seen.clear();
             pace.answers = 0;
             pace.stalledMillis = 0;
-            pace.allegedMillis = 0;
+            pace.segments = 0;
+            pace.resent = 0;
+            pace.allegedSquares = 0;
+            pace.squares = 0;
             pace.lateMillis = 0;
             pace.diskMillis = 0;
         }
@@ -133,12 +149,13 @@ final class SlowNodes {
 
     /** To a slow node all others seem slow, so the word of those that look worst does not count. */
     private void weighTestimony() {
-        paces.values().forEach(witness -> hear(witness, (accused, lag) -> accused.allegedMillis += lag.getMillis()));
+        paces.values().forEach(witness -> hear(witness, (accused, lag) -> accused.allegedSquares += lag.getSquares()));
         paces.values().stream()
                 .filter(pace -> !isSlow(pace))
-                .sorted(Comparator.comparingLong(pace -> -pace.allegedMillis))
+                .sorted(Comparator.comparingLong(pace -> -pace.allegedSquares))
                 .skip(mostSlow())
                 .forEach(witness -> hear(witness, (accused, lag) -> {
+                    accused.squares += lag.getSquares();
                     accused.lateMillis += lag.getMillis();
                     accused.diskMillis += lag.getDiskMillis();
                 }));
@@ -161,11 +178,20 @@ final class SlowNodes {
         return pace.stalledMillis > windowMillis / 8;
     }
 
-    private boolean isLate(Pace pace, double usualMillis) {
+    private int points(Pace pace, double usualMillis) {
         double limit = Math.max(floorMillis, TIMES_THE_MEDIAN * usualMillis);
-        return floorMillis > 0
-                && pace.meanLateMillis() > limit
-                && (pace.meanLateMillis() > HELPER_ALLOWANCE * limit || !isHelping(pace.host));
+        if (floorMillis == 0 || pace.lateness() <= limit) {
+            return -1;
+        }
+        // No single pause counts for much in the stalled time, so two such windows are proof enough.
+        if (pace.stalledMillis > windowMillis / 3) {
+            return SLOW_SCORE / 2;
+        }
+        if (pace.lateness() > 2 * limit || pace.lossMillis() > limit) {
+            return BAD_WINDOW;
+        }
+        // A node that does the work of another, or copies buckets, may well be somewhat late.
+        return isHelping(pace.host) ? -1 : 1;
     }
 
     private boolean isHelping(NodeLoad host) {
@@ -183,7 +209,7 @@ final class SlowNodes {
             boolean soon = now - pace.slowAt < 4 * probation(pace);
             pace.relapses = soon ? Math.min(pace.relapses + 1, MOST_DOUBLINGS) : 0;
             pace.host.slowness = cause(pace);
-            LOG.info("Node {} answers its peers {} ms late on average", pace.host.id, (long) pace.meanLateMillis());
+            LOG.info("Node {} answers its peers {} ms late", pace.host.id, (long) pace.lateness());
         }
         pace.slowAt = now;
     }
@@ -192,7 +218,9 @@ final class SlowNodes {
         if (isStalled(pace)) {
             return Impairment.SLOW_CPU;
         }
-        return 2 * pace.diskMillis > pace.lateMillis ? Impairment.SLOW_DISK : Impairment.SLOW_NETWORK;
+        return 2 * pace.diskMillis > pace.lateMillis && pace.lossMillis() < pace.lateness()
+                ? Impairment.SLOW_DISK
+                : Impairment.SLOW_NETWORK;
     }
 
     /** Only a few nodes are set aside. One that has kept up for a while gives its place to one that is slow now. */

@@ -2,9 +2,17 @@ package io.lhstore.core.io;
 
 import io.lhstore.protocol.wire.Activity;
 
-/** What only the process around a node knows of its work. It is shown to operators, and decides nothing. */
+/** What only the process around a node knows of its work. No promise depends on any of it. */
 public interface ProcessView {
+    /** The TCP segments that the machine has sent, and those of them that it had to send again. */
+    record Segments(long sent, long resent) {}
+
     ProcessView NONE = new ProcessView() {
+        @Override
+        public Segments segments() {
+            return new Segments(0, 0);
+        }
+
         @Override
         public Activity.Load load() {
             return Activity.Load.getDefaultInstance();
@@ -17,6 +25,9 @@ public interface ProcessView {
     };
 
     Activity.Load load();
+
+    /** Since the last call. */
+    Segments segments();
 
     /** The address of the client on this connection. */
     String caller(long connection);

@@ -1,6 +1,5 @@
 package io.lhstore.core.node;
 
-import io.lhstore.core.io.ProcessView;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
@@ -27,16 +26,11 @@ final class Activities {
     /** The oldest that clients have lately reported, oldest first. */
     private final List<Open> snapshots = new ArrayList<>();
 
-    private ProcessView process = ProcessView.NONE;
     private long forgetAt;
 
     Activities(Context context, Replicas replicas) {
         this.context = context;
         this.replicas = replicas;
-    }
-
-    void setProcess(ProcessView process) {
-        this.process = process;
     }
 
     /** Nearly every request for timestamps names a snapshot, and nearly all of those are too young to be kept. */
@@ -71,7 +65,7 @@ final class Activities {
                 .setReads(context.hotRows.reads().rates(most))
                 .setWrites(context.hotRows.writes().rates(most))
                 .setConflicts(context.hotRows.conflicts().rates(most))
-                .setLoad(process.load());
+                .setLoad(context.process.load());
         replicas.all().stream()
                 .filter(replica -> Groups.isBucket(replica.group()) && replica.service() != null)
                 .sorted(Comparator.comparingLong(Replica::bytes).reversed())
@@ -84,7 +78,7 @@ final class Activities {
                 .limit(most)
                 .forEach(open -> activity.addSnapshotsBuilder()
                         .setTimestamp(open.timestamp)
-                        .setClient(process.caller(open.connection)));
+                        .setClient(context.process.caller(open.connection)));
         return activity.build();
     }
 }

@@ -174,7 +174,7 @@ public final class Node {
     }
 
     public void setProcess(ProcessView process) {
-        activities.setProcess(process);
+        context.process = process;
     }
 
     public NodeInfo inspect(Request.Inspect what) {

@@ -1,5 +1,6 @@
 package io.lhstore.core.node;
 
+import io.lhstore.core.io.ProcessView;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
@@ -72,6 +73,7 @@ final class Probes {
                 Vitals.Lag.Builder lag = lags.computeIfAbsent(
                         from, node -> Vitals.Lag.newBuilder().setNode(node));
                 lag.setMillis(lag.getMillis() + late)
+                        .setSquares(lag.getSquares() + late * late)
                         .setDiskMillis(lag.getDiskMillis() + Math.min(late, probe.getDiskMillis()));
             }
         }
@@ -93,6 +95,8 @@ final class Probes {
                 .setProbesAnswered(answered)
                 .setStalledMillis(stalledMillis)
                 .setWarming(context.now() < WARM_UP_MILLIS);
+        ProcessView.Segments segments = context.process.segments();
+        vitals.setSegments((int) segments.sent()).setResentSegments((int) segments.resent());
         lags.values().forEach(vitals::addLags);
         lags.clear();
         answered = 0;

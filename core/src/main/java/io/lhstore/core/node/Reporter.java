@@ -48,6 +48,7 @@ final class Reporter {
     private final Period period;
     private final Map<Integer, GroupFact> told = new HashMap<>();
     private long controlTerm;
+    private long toldVersion;
     private int reports;
     private int unanswered;
     private boolean oracleSilent;
@@ -68,6 +69,7 @@ final class Reporter {
 
     void tick() {
         probes.tick();
+        tellImpaired();
         if (!period.isDue()) {
             return;
         }
@@ -80,6 +82,21 @@ final class Reporter {
         deliver(leader, report);
         if (control() != null && reports % ROTATION == 0) {
             membership.inviteSilentMember();
+        }
+    }
+
+    /** A slow node's next report may be long in coming, and every transaction waits meanwhile. */
+    private void tellImpaired() {
+        ControlService control = control();
+        if (control == null || control.layout().version() == toldVersion) {
+            return;
+        }
+        toldVersion = control.layout().version();
+        Table change = membership.tables.forNode(control.layout(), toldVersion - 1, 0);
+        for (Member member : change.getMembersList()) {
+            if (member.getImpairment() != Impairment.UNIMPAIRED) {
+                direct(member, Directive.newBuilder().setTable(change));
+            }
         }
     }
 
@@ -122,11 +139,15 @@ final class Reporter {
         if (layout.version() > report.getTableVersion()) {
             directive.setTable(membership.tables.forNode(layout, report.getTableVersion(), report.getTablePage()));
         }
-        if (report.getMember().getId() == context.self()) {
+        direct(report.getMember(), directive);
+    }
+
+    private void direct(Member node, Directive.Builder directive) {
+        if (node.getId() == context.self()) {
             onDirective(directive.build());
         } else {
             context.outbox.send(
-                    report.getMember().getAddress(),
+                    node.getAddress(),
                     PeerMessage.newBuilder().setDirective(directive).build());
         }
     }

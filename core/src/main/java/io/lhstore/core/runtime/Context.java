@@ -1,6 +1,7 @@
 package io.lhstore.core.runtime;
 
 import io.lhstore.core.io.Environment;
+import io.lhstore.core.io.ProcessView;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Counters;
 import io.lhstore.core.settings.Setting;
@@ -34,6 +35,8 @@ public final class Context {
     public final SharedLog log;
     public final SharedRows rows;
     public final SharedSpill spill;
+
+    public ProcessView process = ProcessView.NONE;
 
     private int self;
     private long safePoint;

@@ -53,8 +53,8 @@ public enum Setting {
     REPAIR_MILLIS(30_000),
     /** The same while most of its zone is down, since a zone tends to come back, and is a great deal to copy. */
     ZONE_REPAIR_MILLIS(3600_000),
-    /** A node is slow only if its peers wait this much longer for it on average, and not just longer than for others. */
-    SLOW_MILLIS(8),
+    /** A node is slow only if its peers wait this much longer for it, and not just longer than for others. */
+    SLOW_MILLIS(18),
     /** A slow node leads again after it has kept up for this long. Each relapse doubles the time. */
     PROBATION_MILLIS(20_000),
     /** The file splits when its buckets are this full on average. */

@@ -17,6 +17,7 @@ public final class LiveProcess implements ProcessView {
 
     private final Metrics metrics;
     private final LongFunction<String> callers;
+    private final TcpCounters tcp = new TcpCounters();
     private Mark last;
     private Mark beforeLast;
 
@@ -46,6 +47,11 @@ public final class LiveProcess implements ProcessView {
                 .addAllLatencyBounds(counts.headMap(Double.POSITIVE_INFINITY).keySet())
                 .addAllLatencyCounts(counts.values())
                 .build();
+    }
+
+    @Override
+    public Segments segments() {
+        return tcp.sinceLastRead();
     }
 
     @Override
