@@ -39,6 +39,8 @@ class EarlyTimestampFaultsTest extends Script {
 
     /** The writer has its commit timestamp and its primary lock, and its other prewrite is on the way. */
     private void beginToCommit() {
+        // New leaders take their floors first, or those alone would push the commit.
+        world.run(100 * MILLI);
         prewrite = hold(Request.class, prewriteOf(SECONDARY));
         commit = write(client(), "new", PRIMARY, SECONDARY);
         until("the prewrite is sent", prewrite::hasCaught);

@@ -29,7 +29,10 @@ final class Peers {
     /** A ping queues behind the data before it, so that data gets time to pass at this rate. */
     private static final int SLOW_BYTES_PER_MILLI = 20_000;
 
-    private static final int LINGER_MILLIS = 1;
+    /** Below the age at which nodes ask about a lock that is in nobody's way. */
+    private static final int LINGER_MILLIS = 1000;
+
+    private static final int LINGER_CHECK_MILLIS = 100;
     private static final int IDLE_MILLIS = 60_000;
 
     private final Timers timers;
@@ -38,7 +41,10 @@ final class Peers {
     private final Map<String, Peer> byAddress = new LinkedHashMap<>();
     private final Set<Peer> open = new LinkedHashSet<>();
     private final List<Peer> urgent = new ArrayList<>();
-    private final List<Peer> lingering = new ArrayList<>();
+
+    /** With the time since when, oldest first. */
+    private final Map<Peer, Long> lingering = new LinkedHashMap<>();
+
     private final Timers.Chore lingerEnd;
     private final Timers.Chore idleCheck;
     private long waryUntil;
@@ -47,7 +53,7 @@ final class Peers {
         this.timers = timers;
         this.transport = transport;
         this.tally = tally;
-        this.lingerEnd = timers.chore(LINGER_MILLIS, this::hurryLingering);
+        this.lingerEnd = timers.chore(LINGER_CHECK_MILLIS, this::hurryLingering);
         this.idleCheck = timers.chore(IDLE_MILLIS / 4, this::closeIdle);
     }
 
@@ -67,10 +73,10 @@ final class Peers {
         hurry(peer);
     }
 
-    /** The request rides with the next frame for this peer, or goes alone after a moment. */
+    /** The request rides with the next frame for this peer, or goes alone within a second. */
     void sendSoon(Peer peer, Request request) {
         if (peer.outbox.isEmpty()) {
-            lingering.add(peer);
+            lingering.put(peer, timers.now());
             lingerEnd.wake();
         }
         peer.outbox.add(request);
@@ -84,14 +90,17 @@ final class Peers {
     }
 
     private boolean hurryLingering() {
-        lingering.forEach(this::hurry);
-        lingering.clear();
-        return false;
+        long overdue = timers.now() + LINGER_CHECK_MILLIS - LINGER_MILLIS;
+        lingering.entrySet().stream()
+                .takeWhile(since -> since.getValue() <= overdue)
+                .forEach(since -> hurry(since.getKey()));
+        return !lingering.isEmpty();
     }
 
     void flush(long cluster) {
         for (Peer peer : urgent) {
             peer.urgent = false;
+            lingering.remove(peer);
             int first = 0;
             while (first < peer.outbox.size()) {
                 first = sendFrame(peer, first, cluster);
