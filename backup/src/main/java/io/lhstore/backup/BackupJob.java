@@ -14,6 +14,7 @@ import io.lhstore.protocol.wire.KeyGap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,7 +33,7 @@ final class BackupJob {
     private static final long RENEWAL_NANOS = Duration.ofMinutes(1).toNanos();
 
     /** The parts are the buckets of a file of that size, whatever splits later. */
-    record Plan(long job, long cluster, long timestamp, int buckets) {}
+    record Plan(long job, long cluster, long timestamp, int buckets, List<Contents.Observer> observers) {}
 
     private final Store store;
     private final Archive archive;
@@ -57,8 +58,12 @@ final class BackupJob {
         long asked = job.getBackup().getTimestamp();
         if (files.stream().allMatch(name -> name.startsWith(PLAN) && name.endsWith(Durable.PARTIAL))) {
             try (Snapshot snapshot = asked == 0 ? store.snapshot() : store.snapshotAt(asked)) {
-                Plan plan =
-                        new Plan(job.getId(), layout.parameters().getCluster(), snapshot.timestamp(), layout.buckets());
+                Plan plan = new Plan(
+                        job.getId(),
+                        layout.parameters().getCluster(),
+                        snapshot.timestamp(),
+                        layout.buckets(),
+                        observers(store.admin().copying().layout()));
                 archive.write(PLAN, out -> Contents.JSON.writeValue(out, plan));
                 copy(plan, snapshot, files);
             }
@@ -88,7 +93,7 @@ final class BackupJob {
         files.forEach(name -> written.put(PartFile.stem(name), name));
         List<Dispatcher.Part> parts = IntStream.range(0, plan.buckets())
                 .mapToObj(bucket -> Range.of(bucket, Lh.bucketLevel(bucket, plan.buckets())))
-                .map(range -> new Dispatcher.Part(range.first(), () -> errand(range, plan.timestamp(), written)))
+                .map(range -> new Dispatcher.Part(range.first(), () -> errand(range, plan, written)))
                 .toList();
         hold(snapshot);
         List<Dispatcher.Result> results = new Dispatcher(crew, job, tally, parts).run(_ -> {
@@ -113,7 +118,7 @@ final class BackupJob {
             throw new IllegalArgumentException(
                     "this backup was begun with --skip-unavailable, and must be finished with it");
         }
-        Contents contents = new Contents(plan.timestamp(), tally.state().getKeys(), leftOut, sums);
+        Contents contents = new Contents(plan.timestamp(), tally.state().getKeys(), leftOut, plan.observers(), sums);
         report(contents);
         contents.write(archive);
         if (held) {
@@ -121,8 +126,20 @@ final class BackupJob {
         }
     }
 
+    private static List<Contents.Observer> observers(Layout layout) {
+        return layout.observers().getObserversList().stream()
+                .map(observer -> new Contents.Observer(
+                        observer.getName(),
+                        observer.hasColumnPrefix()
+                                ? HexFormat.of()
+                                        .formatHex(observer.getColumnPrefix().toByteArray())
+                                : null))
+                .toList();
+    }
+
     /** A file that an earlier director had written is read again for its checksum. */
-    private static Errand.Builder errand(Range range, long timestamp, Map<String, String> written) {
+    private static Errand.Builder errand(Range range, Plan plan, Map<String, String> written) {
+        long timestamp = plan.timestamp();
         String file = written.get(PartFile.stem(range, timestamp));
         return file != null
                 ? Errand.newBuilder().setRead(Errand.Read.newBuilder().setFile(file))
@@ -133,6 +150,7 @@ final class BackupJob {
                                         timestamp,
                                         ThreadLocalRandom.current().nextInt()))
                                 .setTimestamp(timestamp)
+                                .setObserved(!plan.observers().isEmpty())
                                 .setFirst(range.first())
                                 .setLast(range.last()));
     }

@@ -19,13 +19,18 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a finished backup says of itself. SHA256SUMS is written last: without it, the backup is partial.
  *
  * @param sums the SHA-256 of each file by its name, the manifest aside
  */
-record Contents(long timestamp, long keys, List<KeyGap> gaps, SortedMap<String, String> sums) {
+record Contents(
+        long timestamp, long keys, List<KeyGap> gaps, List<Observer> observers, SortedMap<String, String> sums) {
+    /** @param columnPrefix in hexadecimal; null if only triggers notify it */
+    record Observer(String name, @Nullable String columnPrefix) {}
+
     static final String SUMS = "SHA256SUMS";
 
     /** The caller of a stream closes it, since it may yet have to be read to its end or completed. */
@@ -76,8 +81,12 @@ record Contents(long timestamp, long keys, List<KeyGap> gaps, SortedMap<String, 
                         .setLast(HexFormat.fromHexDigitsToLong(gap.path("last").asText()))
                         .setKey(ByteString.fromHex(gap.path("key").asText()))
                         .build()));
+        List<Observer> observers = new ArrayList<>();
+        for (JsonNode observer : manifest.path("observers")) {
+            observers.add(JSON.treeToValue(observer, Observer.class));
+        }
         Contents contents = new Contents(
-                manifest.path("timestamp").asLong(), manifest.path("keys").asLong(), gaps, sums);
+                manifest.path("timestamp").asLong(), manifest.path("keys").asLong(), gaps, observers, sums);
         if (contents.parts().size() != manifest.path("parts").asInt()) {
             throw damaged(archive, SUMS);
         }
@@ -97,6 +106,7 @@ record Contents(long timestamp, long keys, List<KeyGap> gaps, SortedMap<String, 
                 .put("timestamp", timestamp)
                 .put("keys", keys)
                 .put("parts", parts().size());
+        manifest.putPOJO("observers", observers);
         ArrayNode leftOut = manifest.putArray("leftOut");
         gaps.forEach(gap -> leftOut.addObject()
                 .put("first", HEX.toHexDigits(gap.getFirst()))

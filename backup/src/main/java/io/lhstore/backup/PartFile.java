@@ -25,7 +25,7 @@ import java.util.zip.GZIPInputStream;
 
 /**
  * The names and contents of the files that hold keys. In format 2 a file is one {@code Response} message, streamed:
- * the entries of one hash range, and then its gaps. In format 1 it is gzipped JSON Lines.
+ * the entries of one hash range, a {@code value} for the notice of each pending notification, and its gaps. In format 1 it is gzipped JSON Lines.
  */
 final class PartFile {
     static final String ANY_NAME =
@@ -63,6 +63,10 @@ final class PartFile {
         out.writeMessage(Response.ENTRIES_FIELD_NUMBER, entry);
     }
 
+    void writeNotice(ByteString notice) throws IOException {
+        out.writeBytes(Response.VALUE_FIELD_NUMBER, notice);
+    }
+
     void finish(List<KeyGap> gaps) throws IOException {
         for (KeyGap gap : gaps) {
             out.writeMessage(Response.GAPS_FIELD_NUMBER, gap);
@@ -71,7 +75,12 @@ final class PartFile {
     }
 
     /** The entries come in key order, with values as nodes store them. */
-    static void read(String name, InputStream file, Consumer<Response.Entry> entries, Consumer<KeyGap> gaps)
+    static void read(
+            String name,
+            InputStream file,
+            Consumer<Response.Entry> entries,
+            Consumer<ByteString> notices,
+            Consumer<KeyGap> gaps)
             throws IOException {
         if (isFormat1(name)) {
             readLines(file, entries);
@@ -81,6 +90,8 @@ final class PartFile {
         for (int tag; (tag = in.readTag()) != 0; in.resetSizeCounter()) {
             if (WireFormat.getTagFieldNumber(tag) == Response.ENTRIES_FIELD_NUMBER) {
                 entries.accept(in.readMessage(Response.Entry.parser(), ExtensionRegistryLite.getEmptyRegistry()));
+            } else if (WireFormat.getTagFieldNumber(tag) == Response.VALUE_FIELD_NUMBER) {
+                notices.accept(in.readBytes());
             } else {
                 gaps.accept(in.readMessage(KeyGap.parser(), ExtensionRegistryLite.getEmptyRegistry()));
             }

@@ -1,5 +1,6 @@
 package io.lhstore.backup;
 
+import io.lhstore.client.Observers;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.protocol.Range;
@@ -7,6 +8,7 @@ import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.KeyGap;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -56,6 +58,14 @@ final class RestoreJob {
                     .done())));
         }
         RestoreMark mark = RestoreMark.set(store, contents.identity(), job.getId(), job.getResume());
+        // Loads notify nobody, so only what was pending will be.
+        for (Contents.Observer observer : contents.observers()) {
+            if (observer.columnPrefix() == null) {
+                store.observers().define(observer.name());
+            } else {
+                store.observers().define(observer.name(), HexFormat.of().parseHex(observer.columnPrefix()));
+            }
+        }
         BitSet done = BitSet.valueOf(mark.done());
         List<Integer> parts = partsBesides(done);
         load(parts, List.of(EVERYTHING), mark.since(), results -> {
@@ -86,8 +96,18 @@ final class RestoreJob {
             throws IOException {
         // Applications may have stored timestamps, so this cluster must not issue those again.
         store.admin().advanceOracle(contents.timestamp());
+        List<String> observers = store.observers().definitions().stream()
+                .map(Observers.Definition::name)
+                .toList();
         tally.update(state -> state.setChecking(false));
-        read(parts, Errand.Read.newBuilder().addAllLoad(ranges).setSince(since).build(), beat);
+        read(
+                parts,
+                Errand.Read.newBuilder()
+                        .addAllLoad(ranges)
+                        .setSince(since)
+                        .addAllObservers(observers)
+                        .build(),
+                beat);
     }
 
     private void read(List<Integer> parts, Errand.Read how, Consumer<Map<Integer, Dispatcher.Result>> beat)

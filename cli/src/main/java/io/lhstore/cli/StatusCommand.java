@@ -46,6 +46,7 @@ final class StatusCommand extends AdminCommand {
             printNodes(status.nodes());
             printSentences(status.problems());
             printSentences(status.holdups());
+            printSentences(status.warnings());
         }
         return check && !status.healthy() ? Exit.CHECK_FAILED : Exit.DONE;
     }

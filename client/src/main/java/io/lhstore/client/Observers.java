@@ -1,5 +1,6 @@
 package io.lhstore.client;
 
+import io.lhstore.protocol.Range;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -71,7 +72,12 @@ public interface Observers {
      * The notifications that were pending in the snapshot, which must stay open meanwhile. Some may come twice, and under
      * a large backlog some later ones may come too. A copy of the snapshot is complete once they are triggered in it.
      */
-    Stream<Notification> pending(Snapshot snapshot);
+    default Stream<Notification> pending(Snapshot snapshot) {
+        return pending(snapshot, Range.ALL);
+    }
+
+    /** The same for one range, which is or was a bucket's. */
+    Stream<Notification> pending(Snapshot snapshot, Range bucket);
 
     /** One call of {@link #run}. */
     interface Worker extends AutoCloseable {

@@ -114,6 +114,7 @@ final class Diagnosis {
                 nodes,
                 problems,
                 holdups(),
+                warnings(),
                 layout.parameters().getMaintenanceMillis(),
                 layout.featureLevel(),
                 counters);
@@ -223,6 +224,19 @@ final class Diagnosis {
     private boolean hasBadDisk(int node) {
         NodeInfo info = survey.info(node);
         return info != null && (info.getDiskFull() || info.getCondition().getDiskStuck());
+    }
+
+    /** Nodes share a certificate, so as a rule all of them say the same. */
+    private List<String> warnings() {
+        Map<String, Integer> firstToSay = new LinkedHashMap<>();
+        survey.infos()
+                .forEach(info -> info.getCondition()
+                        .getWarningsList()
+                        .forEach(warning ->
+                                firstToSay.putIfAbsent(warning, info.getMember().getId())));
+        return firstToSay.entrySet().stream()
+                .map(warning -> "node " + warning.getValue() + " says that " + warning.getKey() + ".")
+                .toList();
     }
 
     private List<String> holdups() {

@@ -17,6 +17,7 @@ import java.util.Map;
  * @param controlLeader a node id, or 0
  * @param problems what is wrong and what to do, in plain words
  * @param holdups the background work that stands still (clean-up, splits, repair, a drain), each with its cause
+ * @param warnings what will become a problem unless somebody acts: certificates that expire within 30 days
  * @param maintenanceMillis for about how much longer repair and balancing are put off, or 0
  * @param featureLevel what the nodes may use: it rises by itself once all of them support more
  * @param counters the sums over the nodes that are up, since each one started
@@ -40,6 +41,7 @@ public record Status(
         List<Node> nodes,
         List<String> problems,
         List<String> holdups,
+        List<String> warnings,
         long maintenanceMillis,
         int featureLevel,
         Map<String, Long> counters) {

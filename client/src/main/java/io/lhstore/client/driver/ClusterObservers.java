@@ -152,8 +152,8 @@ public final class ClusterObservers implements Observers {
     }
 
     @Override
-    public Stream<Notification> pending(Snapshot snapshot) {
-        return StreamSupport.stream(new PendingNotices((BlockingTransaction) snapshot), false)
+    public Stream<Notification> pending(Snapshot snapshot, Range bucket) {
+        return StreamSupport.stream(new PendingNotices((BlockingTransaction) snapshot, bucket), false)
                 .map(notice -> new Notification(Notices.observer(notice), Key.decode(Notices.subject(notice))));
     }
 
@@ -236,12 +236,15 @@ public final class ClusterObservers implements Observers {
         private final BlockingTransaction snapshot;
         private Iterator<ByteString> notices = Collections.emptyIterator();
         private Iterator<Entry> pages = Collections.emptyIterator();
+        private final long last;
         private long position;
         private boolean lastBucket;
 
-        PendingNotices(BlockingTransaction snapshot) {
+        PendingNotices(BlockingTransaction snapshot, Range range) {
             super(Long.MAX_VALUE, Spliterator.NONNULL);
             this.snapshot = snapshot;
+            position = range.first();
+            last = range.last();
         }
 
         @Override
@@ -257,7 +260,7 @@ public final class ClusterObservers implements Observers {
                     notices = bucket.getNoticesList().iterator();
                     pages = snapshot.list(Notices.ledger(position), ByteString.EMPTY)
                             .iterator();
-                    lastBucket = bucket.getLastPosition() == Range.ALL.last();
+                    lastBucket = Long.compareUnsigned(bucket.getLastPosition(), last) >= 0;
                     position = bucket.getLastPosition() + 1;
                 }
             }

@@ -148,6 +148,7 @@ public final class Bucket implements Machine {
             switch (BucketCommand.decode(command)) {
                 case BucketCommand.Lock lock -> lock(lock.lock());
                 case BucketCommand.Commit commit -> commit(commit);
+                case BucketCommand.Load load -> load(load.version());
                 case BucketCommand.Rollback rollback -> rollBack(rollback);
                 case BucketCommand.RaiseFence raise -> fence = Math.max(fence, raise.fence());
                 case BucketCommand.SetLeaseSpan lease -> leaseSpan = lease.span();
@@ -188,6 +189,11 @@ public final class Bucket implements Machine {
         rows.change(new RowChange.Version(
                 lock.getKey(), lock.getStart(), commit.commit(), lock.hasValue() ? lock.getValue() : null));
         listener.committed(lock.getKey(), lock.getStart(), commit.commit());
+    }
+
+    private void load(RowChange.Version version) {
+        newest = Math.max(newest, version.commit());
+        rows.change(version);
     }
 
     private void rollBack(BucketCommand.Rollback rollback) {

@@ -1,12 +1,14 @@
 package io.lhstore.core.bucket;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.io.RowChange;
 import io.lhstore.core.runtime.Messages;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Command.Kind;
 import io.lhstore.protocol.wire.NoticeList;
 import io.lhstore.protocol.wire.ObserverSet;
 import java.util.List;
+import java.util.Objects;
 
 /** What a bucket's leader decides and every replica applies. In the log, each is a flat {@link Command}. */
 public sealed interface BucketCommand {
@@ -18,6 +20,9 @@ public sealed interface BucketCommand {
 
     /** Leaves a marker. {@code lock} is 0 if the transaction has none on the key. */
     record Rollback(ByteString key, long start, long lock) implements BucketCommand {}
+
+    /** A version from a backup. It had no lock, and notifies no observer. */
+    record Load(RowChange.Version version) implements BucketCommand {}
 
     record RaiseFence(long fence) implements BucketCommand {}
 
@@ -36,6 +41,9 @@ public sealed interface BucketCommand {
             case LOCK -> new Lock(command);
             case COMMIT -> new Commit(command.getLock(), command.getCommit());
             case ROLLBACK -> new Rollback(command.getKey(), command.getStart(), command.getLock());
+            case LOAD ->
+                new Load(new RowChange.Version(
+                        command.getKey(), command.getStart(), command.getCommit(), command.getValue()));
             case FENCE -> new RaiseFence(command.getStart());
             case LEASE -> new SetLeaseSpan(command.getStart());
             case SPLIT -> new Split();
@@ -56,6 +64,13 @@ public sealed interface BucketCommand {
                 of(Kind.COMMIT).setLock(lock).setCommit(commit).build();
             case Rollback(ByteString key, long start, long lock) ->
                 of(Kind.ROLLBACK).setKey(key).setStart(start).setLock(lock).build();
+            case Load(RowChange.Version version) ->
+                of(Kind.LOAD)
+                        .setKey(version.key())
+                        .setStart(version.start())
+                        .setCommit(version.commit())
+                        .setValue(Objects.requireNonNull(version.value()))
+                        .build();
             case RaiseFence(long fence) -> of(Kind.FENCE).setStart(fence).build();
             case SetLeaseSpan(long span) -> of(Kind.LEASE).setStart(span).build();
             case Split() -> of(Kind.SPLIT).build();

@@ -32,6 +32,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** A node's HTTP pages. They are made on threads of their own, and a slow console never holds up a health check. */
 public final class Monitor implements AutoCloseable {
@@ -89,10 +90,15 @@ public final class Monitor implements AutoCloseable {
     }
 
     private Answer health() {
-        List<String> problems = readings.get().problems();
+        Readings now = readings.get();
+        List<String> problems = now.problems();
+        // A warning must not fail the check: a load balancer would drop all nodes at once, a month early.
+        String warnings = now.node().getCondition().getWarningsList().stream()
+                .map(warning -> "\nwarning: " + warning)
+                .collect(Collectors.joining());
         return problems.isEmpty()
-                ? Answer.text(OK, "ok")
-                : Answer.text(SERVICE_UNAVAILABLE, String.join("\n", problems));
+                ? Answer.text(OK, "ok" + warnings)
+                : Answer.text(SERVICE_UNAVAILABLE, String.join("\n", problems) + warnings);
     }
 
     private Answer metrics() {
