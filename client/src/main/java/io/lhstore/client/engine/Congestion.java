@@ -6,8 +6,8 @@ package io.lhstore.client.engine;
  * halves its calls in progress while most answers are late, as a TCP sender does, and new transactions wait at home.
  */
 final class Congestion {
-    /** Beyond the fastest answer so far, which stands for the distance. */
-    static final int LATE_MILLIS = 40;
+    /** Beyond the fastest answer, which stands for the distance. A busy network that keeps up stays well below. */
+    static final int LATE_MILLIS = 100;
     /** So many may always run, so that a few large or blocked transactions don't stop all others. */
     static final int FEWEST_TRANSACTIONS = 2;
 
@@ -29,7 +29,7 @@ final class Congestion {
         }
         window = 2 * late > answers
                 ? Math.max(FEWEST_CALLS, Math.min(window, callsInProgress) / 2)
-                : Math.min(UNLIMITED, window + window / 4);
+                : Math.min(UNLIMITED, window + window / 2);
         answers = 0;
         late = 0;
     }
