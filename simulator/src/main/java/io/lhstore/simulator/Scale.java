@@ -21,7 +21,10 @@ import io.lhstore.simulator.world.Violation;
 import io.lhstore.simulator.world.Wires.Port;
 import io.lhstore.simulator.world.World;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +59,8 @@ final class Scale {
     private final List<Worker> helpers = new ArrayList<>();
     private final Histogram latencies = new Histogram(2);
     private final Set<String> atRisk = new TreeSet<>();
+    private final Map<Port, Long> framesByNode = new LinkedHashMap<>();
+    private double popularShare;
     private long clientFrames;
     private long nodeFrames;
     private long failures;
@@ -80,6 +85,11 @@ final class Scale {
         } else if (from.endpoint() instanceof Host && to.endpoint() instanceof Host) {
             nodeFrames++;
         }
+        for (Port port : List.of(from, to)) {
+            if (port.endpoint() instanceof Host host && host.self().getRole() == Role.ANY) {
+                framesByNode.merge(port, 1L, Long::sum);
+            }
+        }
         return frame;
     }
 
@@ -97,6 +107,9 @@ final class Scale {
         crawl("all wake at peak", PEAK_PER_NODE, SECOND);
         // Secondary commits linger for up to a second, so only now do as many go out as are left for later.
         crawl("peak", PEAK_PER_NODE, SECOND / 2);
+        popularShare = 0.03;
+        crawl("peak, with a row that 3% read", PEAK_PER_NODE, SECOND / 4);
+        popularShare = 0;
         Violation.unless(sum(Statistics::refusedThird) == 0, () -> "P4: a third forward was refused without faults");
 
         world.after(100 * MILLI, this::breakThings);
@@ -156,7 +169,8 @@ final class Scale {
     private CompletableFuture<?> visit(Client client, Recorded txn) {
         String page = row("page") + "/";
         String score = row("score") + "/";
-        return txn.get(List.of(page, row("host") + "/", score)).thenRun(() -> {
+        String policy = dice.chance(popularShare) ? "popular/" : row("host") + "/";
+        return txn.get(List.of(page, policy, score)).thenRun(() -> {
             for (String key : List.of(page, score, link(), link(), link())) {
                 txn.write(key, "v" + ++values);
                 if (dice.chance(0.02)) {
@@ -177,6 +191,7 @@ final class Scale {
     private void crawl(String phase, int ratePerNode, long duration) {
         List<Long> before = forwards();
         latencies.reset();
+        framesByNode.clear();
         clientFrames = 0;
         nodeFrames = 0;
         failures = 0;
@@ -187,11 +202,13 @@ final class Scale {
         world.run(duration);
         long framesOfClients = clientFrames;
         long framesOfNodes = nodeFrames;
+        LongSummaryStatistics byNode =
+                framesByNode.values().stream().mapToLong(Long::longValue).summaryStatistics();
         awaitWorkers();
         List<Long> after = forwards();
         out.accept(
                 ("%s: %d commits, %d failed; p99 %.1f ms, max %.0f ms; frames a commit: %.1f with clients, %.1f between"
-                                + " nodes; of %d requests %d forwarded once, %d twice, %d refused a third")
+                                + " nodes, the busiest at %.1f times the mean; of %d requests %d forwarded once, %d twice, %d refused a third")
                         .formatted(
                                 phase,
                                 latencies.getTotalCount(),
@@ -200,6 +217,7 @@ final class Scale {
                                 latencies.getMaxValue() / (double) MILLI,
                                 framesOfClients / (double) arrivals,
                                 framesOfNodes / (double) arrivals,
+                                byNode.getMax() / byNode.getAverage(),
                                 after.get(0) - before.get(0),
                                 after.get(1) - before.get(1),
                                 after.get(2) - before.get(2),
