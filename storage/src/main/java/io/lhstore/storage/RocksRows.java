@@ -1,5 +1,6 @@
 package io.lhstore.storage;
 
+import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.core.io.DamagedException;
@@ -171,8 +172,8 @@ final class RocksRows implements Rows, AutoCloseable {
     }
 
     @Override
-    public Page scan(ByteString from, ByteString prefix, long lastPosition, long before, int limit, int bytes) {
-        return database.call(() -> scans.scan(from, prefix, lastPosition, before, limit, bytes));
+    public Page scan(ByteString from, ByteString prefix, long lastPosition, long before, int limit, int bytes, Predicate<ByteString> wanted) {
+        return database.call(() -> scans.scan(from, prefix, lastPosition, before, limit, bytes, wanted));
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.lhstore.core.io;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.protocol.Range;
+import java.util.function.Predicate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +84,12 @@ public interface Rows {
      * whose position is at most {@code lastPosition}. A page ends after {@code limit} versions, about {@code bytes},
      * or a bounded amount of work, so it may be empty and still have more after it.
      */
-    Page scan(ByteString from, ByteString prefix, long lastPosition, long before, int limit, int bytes);
+    default Page scan(ByteString from, ByteString prefix, long lastPosition, long before, int limit, int bytes) {
+        return scan(from, prefix, lastPosition, before, limit, bytes, _ -> true);
+    }
+
+    /** The same for the keys that are wanted. The values of the others are not read. */
+    Page scan(ByteString from, ByteString prefix, long lastPosition, long before, int limit, int bytes, Predicate<ByteString> wanted);
 
     Export export(Range range);
 

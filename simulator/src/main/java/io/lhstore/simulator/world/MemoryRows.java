@@ -10,6 +10,7 @@ import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import java.util.function.Predicate;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -153,8 +154,8 @@ public final class MemoryRows implements Rows {
     }
 
     @Override
-    public Page scan(ByteString from, ByteString prefix, long lastPosition, long before, int limit, int bytes) {
-        checkIntact();
+    public Page scan(ByteString from, ByteString prefix, long lastPosition, long before, int limit, int bytes, Predicate<ByteString> wanted) {
+checkIntact();
         List<Version> page = new ArrayList<>();
         long size = 0;
         int visited = 0;
@@ -167,9 +168,9 @@ public final class MemoryRows implements Rows {
             if (page.size() >= limit || size >= bytes || visited++ >= KEYS_PER_PAGE) {
                 return new Page(page, key);
             }
-            Version version = entry.getValue().read(before);
-            if (version != null && version.value() != null) {
-                page.add(version);
+            Version version = wanted.test(key) ? entry.getValue().read(before) : null;
+if (version != null && version.value() != null) {
+page.add(version);
                 size += KeyHistory.bytes(version);
             }
         }

@@ -1,5 +1,6 @@
 package io.lhstore.storage.rows;
 
+import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.core.io.RowChange.Version;
@@ -35,7 +36,7 @@ public final class Scans {
         this.writer = writer;
     }
 
-    public Page scan(ByteString from, ByteString prefix, long lastPosition, long before, int limit, int bytes)
+    public Page scan(ByteString from, ByteString prefix, long lastPosition, long before, int limit, int bytes, Predicate<ByteString> wanted)
             throws RocksDBException {
         ByteString start = Keys.ORDER.compare(from, prefix) < 0 ? prefix : from;
         byte[] end = endOf(prefix, lastPosition);
@@ -47,7 +48,7 @@ public final class Scans {
         try (View view = View.until(end, null);
                 RocksIterator stored = database.rocks.newIterator(view.options)) {
             stored.seek(start.toByteArray());
-            return page(stored, new TreeSet<>(staged.subSet(start, true, endKey, false)), before, limit, bytes);
+            return page(stored, new TreeSet<>(staged.subSet(start, true, endKey, false)), before, limit, bytes, wanted);
         }
     }
 
@@ -76,7 +77,7 @@ public final class Scans {
         return end;
     }
 
-    private Page page(RocksIterator stored, NavigableSet<ByteString> staged, long before, int limit, int bytes)
+    private Page page(RocksIterator stored, NavigableSet<ByteString> staged, long before, int limit, int bytes, Predicate<ByteString> wanted)
             throws RocksDBException {
         List<Version> versions = new ArrayList<>();
         long size = 0;
@@ -88,7 +89,7 @@ public final class Scans {
             if (key == null || (seen > 0 && (versions.size() >= limit || size >= bytes || seen >= KEYS_PER_PAGE))) {
                 return new Page(versions, key);
             }
-            Version version = reader.read(isStaged ? reader.newest(key) : new Stored(key, stored.value()), before);
+            Version version = wanted.test(key) ? reader.read(isStaged ? reader.newest(key) : new Stored(key, stored.value()), before) : null;
             if (version != null && version.value() != null) {
                 versions.add(version);
                 size += Stored.bytesOf(version);
