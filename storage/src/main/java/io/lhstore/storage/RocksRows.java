@@ -1,6 +1,5 @@
 package io.lhstore.storage;
 
-import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.core.io.DamagedException;
@@ -37,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -172,7 +172,14 @@ final class RocksRows implements Rows, AutoCloseable {
     }
 
     @Override
-    public Page scan(ByteString from, ByteString prefix, long lastPosition, long before, int limit, int bytes, Predicate<ByteString> wanted) {
+    public Page scan(
+            ByteString from,
+            ByteString prefix,
+            long lastPosition,
+            long before,
+            int limit,
+            int bytes,
+            Predicate<ByteString> wanted) {
         return database.call(() -> scans.scan(from, prefix, lastPosition, before, limit, bytes, wanted));
     }
 

@@ -3,8 +3,8 @@ package io.lhstore.core.io;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.protocol.Range;
-import java.util.function.Predicate;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,7 +89,14 @@ public interface Rows {
     }
 
     /** The same for the keys that are wanted. The values of the others are not read. */
-    Page scan(ByteString from, ByteString prefix, long lastPosition, long before, int limit, int bytes, Predicate<ByteString> wanted);
+    Page scan(
+            ByteString from,
+            ByteString prefix,
+            long lastPosition,
+            long before,
+            int limit,
+            int bytes,
+            Predicate<ByteString> wanted);
 
     Export export(Range range);
 

@@ -152,12 +152,19 @@ public final class Scans {
         ScanFilter filter = scan.getFilter();
         long last = ScanFilters.last(filter, range.last());
         int limit = scan.getLimit() > 0 ? scan.getLimit() : DEFAULT_LIMIT;
-        Rows.Page page = rows.scan(request.getKey(), scan.getPrefix(), last, request.getTimestamp(), limit, bytes, key -> shows(scan, key) && !undecided.contains(key));
+        Rows.Page page = rows.scan(
+                request.getKey(),
+                scan.getPrefix(),
+                last,
+                request.getTimestamp(),
+                limit,
+                bytes,
+                key -> shows(scan, key) && !undecided.contains(key));
         Response.Builder response = Response.newBuilder();
         for (Version version : page.versions()) {
             response.addEntries(Response.Entry.newBuilder()
-                        .setKey(version.key())
-                        .setValue(Objects.requireNonNull(version.value())));
+                    .setKey(version.key())
+                    .setValue(Objects.requireNonNull(version.value())));
         }
         for (ByteString key : undecided) {
             if (page.resume() == null || Keys.ORDER.compare(key, page.resume()) < 0) {

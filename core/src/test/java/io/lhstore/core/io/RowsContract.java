@@ -90,7 +90,8 @@ public abstract class RowsContract {
     void aScanLeavesOutUnwantedKeysAndDoesNotCountThem() {
         ByteString row = key("row", "");
         write(version(key("row", "a"), 10, "1"), version(key("row", "b"), 10, "2"));
-        assertThat(rows.scan(row, row, -1, NOW, 1, 1 << 20, key("row", "b")::equals).versions())
+        assertThat(rows.scan(row, row, -1, NOW, 1, 1 << 20, key("row", "b")::equals)
+                        .versions())
                 .containsExactly(version(key("row", "b"), 10, "2"));
     }
 

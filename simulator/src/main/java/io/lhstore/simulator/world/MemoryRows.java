@@ -10,7 +10,6 @@ import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
-import java.util.function.Predicate;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -154,8 +154,15 @@ public final class MemoryRows implements Rows {
     }
 
     @Override
-    public Page scan(ByteString from, ByteString prefix, long lastPosition, long before, int limit, int bytes, Predicate<ByteString> wanted) {
-checkIntact();
+    public Page scan(
+            ByteString from,
+            ByteString prefix,
+            long lastPosition,
+            long before,
+            int limit,
+            int bytes,
+            Predicate<ByteString> wanted) {
+        checkIntact();
         List<Version> page = new ArrayList<>();
         long size = 0;
         int visited = 0;
@@ -169,8 +176,8 @@ checkIntact();
                 return new Page(page, key);
             }
             Version version = wanted.test(key) ? entry.getValue().read(before) : null;
-if (version != null && version.value() != null) {
-page.add(version);
+            if (version != null && version.value() != null) {
+                page.add(version);
                 size += KeyHistory.bytes(version);
             }
         }

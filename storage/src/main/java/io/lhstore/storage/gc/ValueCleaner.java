@@ -139,13 +139,13 @@ public final class ValueCleaner {
     }
 
     /**
-     * Retired files take space until the safe point passes them, and a snapshot may hold it for hours. So moves go into
-     * the reserve only when nothing else would bring space back.
+     * Moves take space until the safe point passes them, and a snapshot may hold it for hours, so they slow down as
+     * retired files pile up. They may use half of the reserve, or writers would take all the space that they win back.
      */
     private boolean hasRoomToMove(long bytes) {
-
         long retired = retiredBytes();
-        return 2 * bytes + retired / 2 <= (retired > 0 ? disk.spareBytes() : disk.freeBytes());
+        long free = disk.freeBytes();
+        return retired == 0 ? 2 * bytes <= free : bytes + retired / 4 <= (free + disk.spareBytes()) / 2;
     }
 
     private double leastRatioToClean() {

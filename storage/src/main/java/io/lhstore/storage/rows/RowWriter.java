@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
@@ -56,6 +57,7 @@ public final class RowWriter {
     private final LookAhead ahead;
     private final AtomicLong drainedStamp = new AtomicLong();
     private final AtomicLong flushedStamp = new AtomicLong();
+    private final long sequenceAtStart;
     private long sequence;
     private long stamp;
 
@@ -98,6 +100,7 @@ public final class RowWriter {
         ByteBuffer progress = State.PROGRESS.read(database);
         sequence = progress.hasRemaining() ? progress.getLong() : 0;
         stamp = progress.hasRemaining() ? progress.getLong() : 0;
+        sequenceAtStart = sequence == 0 ? -1 : sequence;
         Arrays.fill(commitBounds, stamp);
         drainedStamp.set(stamp);
         flushedStamp.set(stamp);
@@ -124,6 +127,7 @@ public final class RowWriter {
 
     public synchronized void write(long sequence, List<RowChange> changes) throws RocksDBException {
         staging.checkNoDrainFailed();
+        boolean[] stored = sequence <= sequenceAtStart ? findStored(changes) : new boolean[changes.size()];
         changed |= sequence > this.sequence;
         this.sequence = Math.max(this.sequence, sequence);
         for (int i = 0; i < changes.size(); i++) {
@@ -131,7 +135,7 @@ public final class RowWriter {
                 ahead.prepare(changes.subList(i, Math.min(changes.size(), i + LookAhead.CHANGES)));
             }
             switch (changes.get(i)) {
-                case Version version -> write(ahead.nextKey(), version);
+                case Version version -> write(ahead.nextKey(), version, stored[i]);
                 case RollbackMarker marker -> stage(new Note(marker.key(), marker.start(), true));
                 case Clear clear -> clear(clear.range());
                 case SaveCheckpoint save -> saveCheckpoint(save.checkpoint());
@@ -139,20 +143,37 @@ public final class RowWriter {
         }
     }
 
+    /** A restart replays versions that were flushed already. Each needs a lookup, and here those run side by side. */
+    private boolean[] findStored(List<RowChange> changes) {
+        boolean[] stored = new boolean[changes.size()];
+        int beforeClears = (int)
+                changes.stream().takeWhile(change -> !(change instanceof Clear)).count();
+        IntStream.range(0, beforeClears).parallel().forEach(i -> {
+            try {
+                stored[i] = changes.get(i) instanceof Version version && isStored(version);
+            } catch (RocksDBException e) {
+                throw database.failure(e);
+            }
+        });
+        return stored;
+    }
+
+    private boolean isStored(Version version) throws RocksDBException {
+        Stored newest = reader.peek(version.key());
+        return newest != null && newest.commit() >= version.commit();
+    }
+
     private int boundOf(FlatKey key) {
         return (int) key.hash & (commitBounds.length - 1);
     }
 
-    private void write(FlatKey key, Version version) throws RocksDBException {
+    private void write(FlatKey key, Version version, boolean knownStored) throws RocksDBException {
         sample.record(key, version.value() == null ? 0 : Stored.bytesOf(version));
         long bound = commitBounds[boundOf(key)];
         commitBounds[boundOf(key)] = Math.max(bound, version.commit());
-        if (version.commit() <= bound) {
-            // A version that is written again must not hide the later ones that are already there.
-            Stored newest = reader.peek(version.key());
-            if (newest != null && newest.commit() >= version.commit()) {
-                return;
-            }
+        // A version that is written again must not hide the later ones that are already there.
+        if (knownStored || (version.commit() <= bound && isStored(version))) {
+            return;
         }
         if (watched != null) {
             watched.add(key);

@@ -1,6 +1,5 @@
 package io.lhstore.storage.rows;
 
-import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.core.io.RowChange.Version;
@@ -14,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -36,7 +36,14 @@ public final class Scans {
         this.writer = writer;
     }
 
-    public Page scan(ByteString from, ByteString prefix, long lastPosition, long before, int limit, int bytes, Predicate<ByteString> wanted)
+    public Page scan(
+            ByteString from,
+            ByteString prefix,
+            long lastPosition,
+            long before,
+            int limit,
+            int bytes,
+            Predicate<ByteString> wanted)
             throws RocksDBException {
         ByteString start = Keys.ORDER.compare(from, prefix) < 0 ? prefix : from;
         byte[] end = endOf(prefix, lastPosition);
@@ -77,7 +84,13 @@ public final class Scans {
         return end;
     }
 
-    private Page page(RocksIterator stored, NavigableSet<ByteString> staged, long before, int limit, int bytes, Predicate<ByteString> wanted)
+    private Page page(
+            RocksIterator stored,
+            NavigableSet<ByteString> staged,
+            long before,
+            int limit,
+            int bytes,
+            Predicate<ByteString> wanted)
             throws RocksDBException {
         List<Version> versions = new ArrayList<>();
         long size = 0;
@@ -89,7 +102,9 @@ public final class Scans {
             if (key == null || (seen > 0 && (versions.size() >= limit || size >= bytes || seen >= KEYS_PER_PAGE))) {
                 return new Page(versions, key);
             }
-            Version version = wanted.test(key) ? reader.read(isStaged ? reader.newest(key) : new Stored(key, stored.value()), before) : null;
+            Version version = wanted.test(key)
+                    ? reader.read(isStaged ? reader.newest(key) : new Stored(key, stored.value()), before)
+                    : null;
             if (version != null && version.value() != null) {
                 versions.add(version);
                 size += Stored.bytesOf(version);
