@@ -1,6 +1,7 @@
 package io.lhstore.examples;
 
 import io.lhstore.client.Observers;
+import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import java.io.IOException;
@@ -22,7 +23,8 @@ public final class Main {
                    indexer check BASE_URL FOLDER   wait for the workers, and compare with a batch computation
                    indexer show URL""";
 
-    private static final int THREADS = Integer.getInteger("threads", 64);
+    private static final int THREADS = 64;
+    private static final int CONCURRENCY = Integer.getInteger("concurrency", 64);
     private static final Duration PATIENCE = Duration.ofHours(1);
     private static final int DIFFERENCES_SHOWN = 20;
 
@@ -37,6 +39,9 @@ public final class Main {
     public static void main(String[] args) throws IOException, InterruptedException {
         try (Store store = Store.connect(System.getenv().getOrDefault("LHSTORE_CLUSTER", "127.0.0.1:7400"))) {
             Main main = new Main(store);
+            if (args.length > 0 && List.of("index", "crawl", "work").contains(args[0])) {
+                main.indexer.define();
+            }
             switch (args.length == 0 ? "" : args[0] + "/" + (args.length - 1)) {
                 case "index/2" -> main.index(site(args));
                 case "crawl/2" -> main.crawl(site(args));
@@ -56,8 +61,7 @@ public final class Main {
     }
 
     private void index(Site site) {
-        indexer.define();
-        List<Observers.Worker> workers = indexer.work(THREADS);
+        List<Observers.Worker> workers = CONCURRENCY == 0 ? List.of() : indexer.work(CONCURRENCY);
         long began = System.nanoTime();
         crawl(site);
         store.observers().awaitIdle(PATIENCE);
@@ -68,13 +72,11 @@ public final class Main {
     }
 
     private void crawl(Site site) {
-        indexer.define();
         List<String> gone;
         try (Snapshot snapshot = store.snapshot()) {
-            gone = snapshot.scan()
-                    .filter(entry -> Indexer.text(entry.key().column()).equals(Indexer.CONTENT))
+            gone = snapshot.scan(Scan.all().rowPrefix(site.base()).columnPrefix(Indexer.CONTENT))
                     .map(entry -> Indexer.text(entry.key().row()))
-                    .filter(url -> url.startsWith(site.base()) && !site.has(url))
+                    .filter(url -> !site.has(url))
                     .toList();
         }
         inParallel(site.urls(), url -> indexer.store(url, site.read(url)));
@@ -83,8 +85,7 @@ public final class Main {
     }
 
     private void work() throws InterruptedException {
-        indexer.define();
-        indexer.work(THREADS);
+        indexer.work(CONCURRENCY);
         Thread.currentThread().join();
     }
 

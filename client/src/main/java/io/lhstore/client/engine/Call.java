@@ -43,6 +43,10 @@ final class Call {
         return addressee == null && Operation.of(request).target() == Operation.Target.BUCKET;
     }
 
+    boolean isParked() {
+        return request.getTakeWork().getLimit() > 0;
+    }
+
     /** Whether it ends a transaction, or confirms that one has ended. A store that closes waits for these. */
     boolean isFinishing() {
         return Operation.of(request).stage() == Operation.Stage.FINISH;

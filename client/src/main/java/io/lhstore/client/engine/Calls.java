@@ -119,15 +119,17 @@ final class Calls {
         call.sentAt = timers.now();
         call.bytes = request.getSerializedSize();
         peer.waitingBytes += call.bytes;
-        if (peer.waiting++ == 0) {
+        if (peer.waiting++ == peer.parked) {
             peer.quietSince = timers.now();
         }
+        peer.parked += call.isParked() ? 1 : 0;
         peers.send(peer, request);
     }
 
     private static void detach(Call call) {
         if (call.peer != null) {
             call.peer.waiting--;
+            call.peer.parked -= call.isParked() ? 1 : 0;
             call.peer.waitingBytes -= call.bytes;
             call.peer = null;
         }

@@ -11,6 +11,9 @@ final class Peer {
     /** The calls that were last sent here and have no answer yet. */
     int waiting;
 
+    /** Those of them that wait for work, and so are owed no answer yet. */
+    int parked;
+
     long waitingBytes;
     /** When it was last heard, or began to owe an answer. */
     long quietSince;

@@ -166,7 +166,7 @@ final class Peers {
     void watchSilence(long ownPause) {
         for (Peer peer : open) {
             peer.quietSince = Math.min(timers.now(), peer.quietSince + ownPause);
-            long silence = peer.waiting > 0 ? timers.now() - peer.quietSince : 0;
+            long silence = peer.waiting > peer.parked ? timers.now() - peer.quietSince : 0;
             if (silence >= PING_MILLIS) {
                 pingEvery(peer, peer.suspect ? SUSPECT_PING_MILLIS : PING_MILLIS);
             }

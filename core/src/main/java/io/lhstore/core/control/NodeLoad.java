@@ -20,7 +20,7 @@ final class NodeLoad {
     long heardAt;
     boolean live;
 
-    /** 0 until it has reported to this controller, which holds the two-forward fence shut. */
+    /** 0 until it has reported to this controller, which holds the view barrier shut. */
     long oldestView;
 
     /** When it was last heard from with a disk that could take writes. */

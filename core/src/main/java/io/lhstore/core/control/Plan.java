@@ -116,7 +116,7 @@ final class Plan {
     }
 
     /**
-     * The two-forward fence: whether the group's home may change again. An entry's version is no older than the last
+     * The view barrier: whether the group's home may change again. An entry's version is no older than the last
      * change of its home, and it is in the table, so a new controller needs to remember nothing.
      */
     boolean settled(Placement placement) {

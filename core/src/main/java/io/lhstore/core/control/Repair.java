@@ -62,7 +62,7 @@ final class Repair {
 
     private void replenish(Placement placement) {
         List<NodeLoad> holders = roster.get(placement.getReplicasList());
-        // Only a bucket that is short of a replica may pass the two-forward fence, or a pending split.
+        // Only a bucket that is short of a replica may pass the view barrier, or a pending split.
         boolean urgent = !holders.stream().allMatch(host -> host.live);
         if (placement.getTargetCount() > 0
                 || !(urgent || plan.settled(placement))
@@ -93,7 +93,7 @@ final class Repair {
         boolean overdue = plan.now() - move.orderedAt() > patience << doublings.getOrDefault(bucket, 0);
         Predicate<NodeLoad> sound =
                 host -> move.newcomers().contains(host) ? host.takesBuckets() && !overdue : host.keepsBuckets();
-        // A drain waits for the move to end: a second change of home without the fence could cost a third forward.
+        // A drain waits for the move to end: a second change of home without the barrier could cost a third forward.
         Predicate<NodeLoad> mayFinish = sound.or(host -> host.live && host.retired());
         boolean misled = !Collections.min(target, NodeLoad.FITTEST_FIRST).equals(target.getFirst());
         if (!overdue && target.getFirst().live && !misled && target.stream().allMatch(mayFinish)) {

@@ -223,7 +223,7 @@ final class Mover {
         if (configuration.getEpoch() < placement.getVersion()) {
             // Else a successor with an older table would hand the group straight back.
             reconfigure(replica, leader, placement, configuration.getVotersList(), List.of());
-        } else if (!awaitsFence(placement) && isRested(replica)) {
+        } else if (!awaitsViewBarrier(placement) && isRested(replica)) {
             transfer(replica, leader, successor);
         }
     }
@@ -240,7 +240,7 @@ final class Mover {
     }
 
     /** The paper's route has no forward to spare, so every node must first know to leave it for this bucket. */
-    private boolean awaitsFence(Placement placement) {
+    private boolean awaitsViewBarrier(Placement placement) {
         return context.settings.isOn(Setting.PAPER_FORWARDING)
                 && placement.getTargetCount() > 0
                 && context.peers.oldestView() < placement.getVersion();

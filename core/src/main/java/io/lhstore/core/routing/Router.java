@@ -88,7 +88,7 @@ public final class Router {
 
     /**
      * The group was handed to this node while the request was on its way to the old leader. Handing a group back to its
-     * preferred leader changes no table, so no fence prevents that. The request is served here, and forwarded no more.
+     * preferred leader changes no table, so no view barrier prevents that. The request is served here, and forwarded no more.
      */
     private void takeBack(RoutedCall call) {
         forwarded.remove(call.forwardId);

@@ -182,7 +182,7 @@ class ControllerTest {
     }
 
     @Test
-    void repairWaitsForTheGracePeriodButNotForTheFence() {
+    void repairWaitsForTheGracePeriodButNotForTheViewBarrier() {
         start(8, 200, 1);
         cluster.setAlive(2, false);
         cluster.run(20_000);

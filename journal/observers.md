@@ -1,0 +1,71 @@
+# Observers: where notifications live, and how work finds a worker
+
+## The problem
+
+On Debian's manuals of the JDK, Python and PostgreSQL (11,834 pages, 353,156 links), the first example indexed 193 to 219 pages a second
+with 64 threads, on three nodes with 12 cores. Every page links to the same few, and each transaction wrote their scores.
+
+## Where a notification lives
+
+Only the last of these was built. The others were dropped on paper, for the reasons given.
+
+| option | why not |
+|---|---|
+| A column beside the data, as in Percolator | Finding it means scanning. Percolator has a locality group for that; here a bucket is one range, with large values in between. |
+| A queue of rows, one for each change | A put, a delete and a listing for each change. Nothing collapses, so a hub's 12,000 triggers are 12,000 rows. |
+| A field in the lock, set by the leader from the table | A leader that is cut off from the control group has an old table, so `define` could not promise anything. |
+| A set in the bucket's replicated state, derived when a commit is applied | Built. |
+
+With the definitions in the bucket's own log, a lock needs no new field, old clients notify too, and a lock that was taken before `define` still does.
+The engine needed no change: triggers, runs and pages are ordinary keys under a reserved row.
+
+Observers were first known by a number. A client with an old table would then have triggered a dropped observer's number after the name was defined again, and lost
+the trigger without a word. They go by name now, and the leader refuses a name that it does not know.
+
+## One run for a notification
+
+Runs of a key conflict because each deletes the key's notice. That does not stop a second worker that starts after the first has committed. Percolator keeps an
+acknowledgement column for ever, and reads it. Here the leader refuses the lock unless a change below the run's start is still pending, which costs no read and no row.
+
+That needs the oldest pending change as well as the newest. With the newest alone, a stale run passes as soon as any later change arrives, although it can't see it.
+
+## A backlog beyond memory
+
+The leader has a page of notifications written to the rows at the bucket's first position, which no split takes away. A worker brings a page back in an ordinary
+transaction that deletes it and triggers each key. So routing deals with splits, and the transaction with "exactly once".
+
+The first version could go round for ever, and the simulator found it within 300 seeds: with very little memory, pages were handed out ahead of the keys that they brought
+back, and those were spilled again within 100 ms. Now a page waits until the queue is no longer than itself, and the head of a queue is never spilled.
+
+## Backups
+
+A set in memory has no history, and a backup is of a past snapshot. To trigger every observed key at a restore would run counting observers twice and lose triggers.
+So a run that clears a notification writes two versions of a ledger page: present from the change, deleted at the run's commit. What was pending at T is then the
+older part of the memory plus a listing of the ledger at T, and ordinary clean-up removes the history.
+
+## Finding a worker
+
+| option | idle cost with 2,000 workers and 600 nodes (computed) |
+|---|---|
+| Every worker waits at every node | 1.2 million connections, and 600,000 requests a second |
+| Nodes turn surplus workers away for a while | Either 240,000 requests a second, or minutes before the last worker finds every node |
+| The control group numbers the workers, and each takes a stretch of the nodes | 10,000 requests a second, 2,000 of them to the control group |
+
+The third was built. A waiting request first counted as an answer that a node owes, so the client pinged each of its nodes every 150 ms. It is exempt now.
+In the simulator, 40 idle workers on 30 nodes send under 6 requests a second each.
+
+## The combiner
+
+Additions are queued in a few rows, one record for each transaction and queue, as in Fluo's combine queue. A fold would list the deletions of all earlier folds, so
+the columns begin with a time slot, and the slot is what is notified. A cursor would have been simpler, but a slow transaction can commit behind it.
+
+Slots made folds of one queue run side by side, on the same hubs. One pass over the manuals, on a busy machine:
+
+| | prewrites | conflicts | reads |
+|---|--:|--:|--:|
+| 8 queues, slots of 250 ms, folds side by side | 1,277,000 | 27,469 | 771,000 |
+| 4 queues, slots of 1 s, one fold of a queue at a time in each process (mean of two passes) | 522,000 | 88 | 210,000 |
+
+The three changes were not measured apart.
+
+I expected the servers to be the limit. On real pages it is the worker: parsing 335 MB of HTML is most of its time, and resolving URLs cost as much as parsing until repeated links were skipped.

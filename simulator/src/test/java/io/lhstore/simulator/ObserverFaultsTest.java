@@ -1,0 +1,110 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.MILLI;
+import static io.lhstore.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.client.engine.Backlogs;
+import io.lhstore.client.engine.Feed;
+import io.lhstore.client.engine.Writes;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** How work reaches the workers of an observer, and what they cost when there is none. */
+class ObserverFaultsTest extends Script {
+    private static final String NAME = "watch";
+
+    private final List<ByteString> handled = new ArrayList<>();
+    private long workers;
+
+    @Test
+    void aDeadWorkersKeyGoesToAnotherWithinSeconds() {
+        startObserved(3);
+        Client doomed = client();
+        List<ByteString> taken = new ArrayList<>();
+        work(doomed, notice -> {
+            taken.add(notice);
+            return new CompletableFuture<>();
+        });
+        put("a/", "1");
+        until("the first worker has it", () -> !taken.isEmpty());
+        hire();
+        seconds(10);
+        assertThat(handled).as("while the first is alive").isEmpty();
+
+        doomed.loop.end();
+        world.run(3 * SECOND);
+
+        assertThat(handled).isEqualTo(taken);
+    }
+
+    @Test
+    void idleWorkersShareTheNodesAndHardlyAsk() {
+        startObserved(30);
+        List<Client> crew = IntStream.range(0, 40).mapToObj(i -> hire()).toList();
+        seconds(10);
+        long before = requests(crew);
+        seconds(10);
+        assertThat((requests(crew) - before) / 10.0 / crew.size())
+                .as("requests a second of an idle worker")
+                .isLessThan(6);
+
+        for (int i = 1; i <= 60; i++) {
+            put("row" + i + "/", "1");
+            world.run(50 * MILLI);
+            assertThat(handled).hasSize(i);
+        }
+    }
+
+    @Test
+    void theLastWorkerTakesOverEveryNode() {
+        startObserved(30);
+        List<Client> crew = IntStream.range(0, 20).mapToObj(i -> hire()).toList();
+        seconds(10);
+
+        crew.subList(1, crew.size()).forEach(worker -> worker.loop.end());
+        IntStream.range(0, 60).forEach(i -> put("row" + i + "/", "1"));
+        seconds(8);
+
+        assertThat(handled).hasSize(60).doesNotHaveDuplicates();
+    }
+
+    private void startObserved(int nodes) {
+        start(nodes, nodes);
+        ObserverDefinition.Builder observer =
+                ObserverDefinition.newBuilder().setName(NAME).setColumnPrefix(ByteString.EMPTY);
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setDefineObserver(observer)));
+        seconds(3);
+        assertThat(await(on(someone, () -> Backlogs.ofAll(someone.engine))))
+                .allMatch(bucket -> bucket.getObserversCount() == 1);
+    }
+
+    private Client hire() {
+        Client worker = client();
+        work(worker, notice -> {
+            Writes writes = new Writes();
+            writes.delete(notice);
+            return worker.engine.begin().commit(writes).thenRun(() -> handled.add(notice));
+        });
+        return worker;
+    }
+
+    private void work(Client worker, Function<ByteString, CompletableFuture<?>> run) {
+        long number = ++workers * 0x9E3779B97F4A7C15L;
+        worker.submit(() -> new Feed(worker.engine, NAME, number, 4, run).start());
+    }
+
+    private static long requests(List<Client> crew) {
+        return crew.stream()
+                .mapToLong(worker -> worker.engine.statistics().requests())
+                .sum();
+    }
+}
