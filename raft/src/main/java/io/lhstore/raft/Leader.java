@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** A replica's role for one term that it won. Nothing leaves until {@link Raft#flush}. */
 public final class Leader {
     /** Appends of full size that may be unacknowledged by one replica, or by all of a node's that lag. */
-    private static final int WINDOW = 8;
+    static final int WINDOW = 8;
 
     /** Entries are held back from a follower only up to this size, beyond which a frame's own cost is nothing. */
     private static final int MOST_HELD_BYTES = 64 << 10;
@@ -107,6 +107,16 @@ public final class Leader {
     /** Whether a majority is healthy and has room on its disks. */
     public boolean hasRoom() {
         return healthyVoters().filter(node -> !host.isFull(node)).count() >= Quorum.majority(voters.size());
+    }
+
+    /** Whether new writes should wait, so that a follower which has long been behind can catch up. */
+    public boolean isOutrunningFollower() {
+        for (Progress follower : followers) {
+            if (follower.backlog.holdsWritersBack()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Names the replicas that still have to be sent committed entries. */
@@ -224,6 +234,7 @@ public final class Leader {
         }
         for (Progress follower : followers) {
             follower.catchUp.beat(raft.tuning().heartbeatMillis(), groupsLaggingWith(follower));
+            reviewBacklog(follower);
         }
         List<Integer> fit = healthyVoters()
                 .filter(node -> node != self.node && host.isFit(node))
@@ -243,6 +254,15 @@ public final class Leader {
         // The replies that say who is proven take a moment to come.
         boolean justElected = !isSilent(self);
         return host.fitToLead() && (justElected || Quorum.reached(voters.size(), heard));
+    }
+
+    private void reviewBacklog(Progress follower) {
+        boolean behind = lags(follower)
+                && follower.match.any >= log.oldest()
+                && !isSilent(follower)
+                && host.isFit(follower.node);
+        long taken = log.offset(follower.match.any);
+        follower.backlog.review(behind, taken, log.offset(log.last()) - taken, host.now(), raft.tuning());
     }
 
     void flush() {

@@ -1,10 +1,12 @@
 package io.lhstore.simulator;
 
 import static io.lhstore.simulator.world.World.MILLI;
+import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.settings.Setting;
 import io.lhstore.simulator.world.Host;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +47,26 @@ class CatchUpFaultsTest extends Script {
         assertThat(get("row/")).startsWith("99");
         assertThat(counter("snapshots_installed")).isZero();
         reconnectLeader.run();
+    }
+
+    @Test
+    void writersThatOutrunAReplicaAreHeldBackUntilItHasCaughtUp() {
+        // So that it is not set aside as slow, as when all nodes are overloaded alike.
+        settings = settings.with(Setting.SLOW_MILLIS, 0);
+        start(3, 1);
+        Host behind = followers(0).getFirst();
+        Runnable cure = new Limps(cluster).slowDisk(behind, 100 * MILLI);
+        LongSupplier lag = () -> replica(leader(0), 0).orElseThrow().getApplied()
+                - replica(behind, 0).orElseThrow().getApplied();
+        long longestLag = 0;
+        for (long end = world.now() + 120 * SECOND; longestLag < 500 || lag.getAsLong() > 50; ) {
+            assertThat(world.now()).as("it catches up under load").isLessThan(end);
+            put("row" + world.now() % 2 + "/", world.now() + ".".repeat(3000));
+            world.run(3 * MILLI);
+            longestLag = Math.max(longestLag, lag.getAsLong());
+        }
+        assertThat(counter("snapshots_installed")).isZero();
+        cure.run();
     }
 
     @Test

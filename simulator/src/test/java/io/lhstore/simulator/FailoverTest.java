@@ -89,6 +89,31 @@ class FailoverTest extends Script {
         assertThat(counter("elections_won")).isEqualTo(elections);
     }
 
+    @Test
+    void anIdleBucketCostsAHeartbeatOnlyNowAndThen() {
+        start(3, 100);
+        seconds(3);
+        int[] messages = {0};
+        cluster.wires.tap((_, _, frame) -> {
+            messages[0] += frame.getRaftCount();
+            return frame;
+        });
+        seconds(10);
+        // A heartbeat from each bucket to each follower every 200 ms would be 20,000 with the answers.
+        assertThat(messages[0]).isLessThan(5000);
+    }
+
+    @Test
+    void restingBucketsNoticeASilentLeaderAsSoonAsBusyOnes() {
+        start(3, BUCKETS);
+        seconds(5);
+        Runnable resume = leader(0).pause();
+        world.run(850 * MILLI);
+
+        assertThat(counter("elections_won")).isGreaterThanOrEqualTo(BUCKETS + 2 + BUCKETS / 3);
+        resume.run();
+    }
+
     private void startLoaded() {
         start(5, BUCKETS);
         loading = true;

@@ -161,6 +161,10 @@ public final class BucketJobs implements Pending.Watcher {
         return !pending.isLocked(notice) && !spilling.contains(notice);
     }
 
+    public boolean isIdle() {
+        return pending.bytes() == 0;
+    }
+
     boolean isOver() {
         return tenure.isOver();
     }

@@ -68,7 +68,10 @@ record ReplicaHost(Replica replica, Context context, Replicas replicas) implemen
 
     @Override
     public int chooseHeir(List<Integer> followers) {
-        return replica.chooseHeir(followers);
+        List<Integer> ready = followers.stream()
+                .filter(node -> !context.peers.isStrained(node, context.now()))
+                .toList();
+        return replica.chooseHeir(ready.isEmpty() ? followers : ready);
     }
 
     @Override

@@ -34,9 +34,6 @@ import org.slf4j.LoggerFactory;
 
 /** All replicas on this node. No two of them ever claim overlapping ranges. */
 public final class Replicas {
-    /** A process takes over its first few groups one at a time. */
-    private static final int COLD_TAKE_OVERS = 3;
-
     final Machine.Loader loader;
     final Tuning tuning;
     final SnapshotSender sender;
@@ -55,6 +52,7 @@ public final class Replicas {
     private final Context context;
     private final SnapshotReceiver receiver;
     private final Tails tails;
+    private final WarmUp warmUp;
     private final Period heartbeat;
     private final long backlogLimit;
 
@@ -68,8 +66,6 @@ public final class Replicas {
     private final Set<Replica> busy = new LinkedHashSet<>();
 
     private long routeChanges;
-    private long settlingUntil;
-    private int takeOvers;
     private long handingOverAt;
 
     public Replicas(Context context, Machine.Loader loader) {
@@ -80,6 +76,7 @@ public final class Replicas {
                 context.settings.get(Setting.ELECTION_MILLIS),
                 context.settings.getInt(Setting.BATCH_BYTES));
         events = new EventLog(context::now, LoggerFactory.getLogger(Replicas.class)::info);
+        warmUp = new WarmUp(tuning);
         fallbacks = new Fallbacks(context);
         rota = new Rota(context, this, tuning);
         beats = new Beats(context, tuning, rota::rouseSharedWith, this::replaceLeadersOn);
@@ -171,9 +168,10 @@ public final class Replicas {
             boolean behind = message.getKind() == RaftMessage.Kind.APPEND
                     && message.getCommit() > replica.raft().lastIndex()
                     && mover.isHome(replica.group());
-            boolean cold = message.getKind() == RaftMessage.Kind.TAKE_OVER && takeOvers++ < COLD_TAKE_OVERS;
-            if (behind || cold) {
-                settlingUntil = context.now() + tuning.electionMillis();
+            if (behind) {
+                warmUp.behind(context.now());
+            } else if (message.getKind() == RaftMessage.Kind.TAKE_OVER) {
+                warmUp.tookOver(context.now());
             }
         }
     }
@@ -209,6 +207,7 @@ public final class Replicas {
             replica.tick(true);
             mover.follow(replica);
         }
+        warmUp.review(busy.size(), all.size() / context.layout.parameters().getReplicas(), context.now());
         receiver.tick();
         events.tick();
         countLagging();
@@ -267,7 +266,7 @@ public final class Replicas {
 
     /** Whether more to lead would come too soon: replicas are catching up, or the code that leads is still cold. */
     public boolean isSettling() {
-        return context.now() < settlingUntil;
+        return warmUp.isSettling(context.now());
     }
 
     public boolean hasWork() {
@@ -352,6 +351,7 @@ public final class Replicas {
     }
 
     void tickOften(Replica replica) {
+        warmUp.served(context.now());
         busy.add(replica);
     }
 

@@ -5,6 +5,7 @@ import io.lhstore.protocol.wire.Placement;
 import io.lhstore.raft.Tuning;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -19,6 +20,7 @@ final class Rota {
     private int turn;
     private long tableVersion;
     private long fence;
+    private long observers;
     private boolean fit = true;
 
     Rota(Context context, Replicas replicas, Tuning tuning) {
@@ -57,7 +59,10 @@ final class Rota {
         }
         boolean wasFit = fit;
         fit = context.fitness.isFit(context.self()) && !context.log.isStalled();
-        if (fit != wasFit || fence != context.layout.fence()) {
+        if (fit != wasFit
+                || fence != context.layout.fence()
+                || observers != context.layout.observers().getVersion()) {
+            observers = context.layout.observers().getVersion();
             fence = context.layout.fence();
             all.stream().filter(replica -> replica.raft().leading() != null).forEach(this::rouse);
         }
@@ -70,6 +75,8 @@ final class Rota {
             }
         }
         tableVersion = context.layout.version();
+        // Parents first: their children's snapshots are refused until theirs are in, and would take all the places.
+        active.sort(Comparator.comparingInt(Replica::group));
     }
 
     void endBeat() {

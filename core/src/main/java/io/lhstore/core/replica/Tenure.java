@@ -53,6 +53,11 @@ public final class Tenure {
         return leader.hasRoom();
     }
 
+    /** Whether new writes should wait for a replica that has long been behind. */
+    public boolean isOutrunningReplica() {
+        return leader.isOutrunningFollower();
+    }
+
     /** Whether that replica answers, and is being sent the newest entries. */
     public boolean isKeepingUp(int node) {
         return node == context.self() || leader.isHealthy(node);

@@ -97,6 +97,11 @@ public final class BucketService implements Service {
     }
 
     @Override
+    public boolean isIdle() {
+        return cells.all().isEmpty() && !lease.isKept() && jobs.isIdle() && cells.proposals.unappliedBytes() == 0;
+    }
+
+    @Override
     public void surrender() {
         lease.surrender();
     }

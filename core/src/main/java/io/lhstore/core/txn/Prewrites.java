@@ -65,7 +65,7 @@ final class Prewrites {
     }
 
     private boolean isAdmitted(Call call) {
-        if (cells.proposals.unappliedBytes() > unappliedLimit) {
+        if (cells.proposals.unappliedBytes() > unappliedLimit || tenure.isOutrunningReplica()) {
             context.count(Counter.OVERLOAD_REFUSALS);
             call.reply(Code.OVERLOADED, "the bucket's replicas are not keeping up");
             return false;

@@ -25,7 +25,8 @@ public final class FrameText {
 
     public static String key(ByteString key) {
         return Keys.isValid(key)
-                ? new String(Keys.row(key), UTF_8) + "/" + new String(Keys.column(key), UTF_8)
+                ? (new String(Keys.row(key), UTF_8) + "/" + new String(Keys.column(key), UTF_8))
+                        .replaceAll("\\P{Print}", "?")
                 : bytes(key);
     }
 
