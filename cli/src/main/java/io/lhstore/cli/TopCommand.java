@@ -52,13 +52,13 @@ final class TopCommand extends AdminCommand {
                 bucket -> List.of(bucket.number(), Table.size(bucket.bytes()), bucket.node()));
         print(
                 "oldest open snapshots",
-                new Table("TIMESTAMP", "TAKEN", "CLIENT"),
+                new Table("TIMESTAMP", "TAKEN", "HOLDER"),
                 top.snapshots(),
                 open -> List.of(
                         open.timestamp(),
                         Instant.ofEpochMilli(Timestamps.millis(open.timestamp()))
                                 .truncatedTo(ChronoUnit.SECONDS),
-                        open.client()));
+                        open.holder()));
         return Exit.DONE;
     }
 

@@ -50,7 +50,8 @@ class OperatorCommandsTest {
                 .containsOnlyOnce("leader");
 
         cli.run("put", "a\nb", "1").ok();
-        assertThat(cli.run("top").ok()).contains("a\\nb", "BUSY", "largest buckets");
+        cli.run("hold", "create", "audit", "--for", "1m").ok();
+        assertThat(cli.run("top").ok()).contains("a\\nb", "hold audit", "BUSY", "largest buckets");
         cli.run("delete", "a\nb").ok();
         cli.run("node", "ok-to-stop", "2").ok();
         assertThat(cli.run("node", "ok-to-stop", "2", "3").code()).isEqualTo(1);

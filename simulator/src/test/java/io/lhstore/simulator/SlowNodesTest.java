@@ -4,10 +4,14 @@ import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Wires;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -25,6 +29,7 @@ class SlowNodesTest extends Script {
     private boolean stopped;
 
     private void startLoad(int nodes) {
+        settings = settings.with(Setting.PROBATION_MILLIS, 6000);
         start(nodes, BUCKETS);
         limps = new Limps(cluster);
         seconds(10);
@@ -90,13 +95,36 @@ class SlowNodesTest extends Script {
         assertThat(member(slow).getImpairment()).isEqualTo(cause);
         assertThat(slow.inspect().getLeadsList()).isEmpty();
         long transfers = counter("leader_transfers");
-        assertThat(longestIn(25)).isLessThan(2 * quiet);
+        assertThat(longestIn(8)).isLessThan(2 * quiet);
         assertThat(impaired()).containsExactly(id(slow));
         assertThat(counter("leader_transfers")).as("nothing flaps").isEqualTo(transfers);
 
         cure.run();
-        seconds(25);
-        assertThat(slow.inspect().getLeadsList()).contains(group);
+        seconds(4);
+        assertThat(slow.inspect().getLeadsList()).isEmpty();
+        eventually("it leads again", () -> slow.inspect().getLeadsList().contains(group));
+    }
+
+    @Test
+    void aMachineThatResendsManySegmentsIsSlowThoughItsPeersNoticeNothing() {
+        startLoad(5);
+        Host lossy = leader(0);
+        Wires.Tap tap = (from, to, frame) -> {
+            Frame.Builder told = frame.toBuilder();
+            told.getPeerBuilderList().stream()
+                    .filter(PeerMessage.Builder::hasReport)
+                    .forEach(message -> message.getReportBuilder()
+                            .getVitalsBuilder()
+                            .setSegments(2000)
+                            .setResentSegments(from.equals(lossy.port()) ? 100 : 3));
+            return told.build();
+        };
+        cluster.wires.tap(tap);
+        seconds(3);
+
+        assertThat(impaired()).containsExactly(id(lossy));
+        assertThat(member(lossy).getImpairment()).isEqualTo(Impairment.SLOW_NETWORK);
+        cluster.wires.untap(tap);
     }
 
     @Test
@@ -140,11 +168,11 @@ class SlowNodesTest extends Script {
         Runnable first = limps.slowDisk(hosts.get(3), 90 * MILLI);
         seconds(4);
         Runnable second = limps.slowDisk(hosts.get(4), 90 * MILLI);
-        seconds(10);
+        seconds(5);
         assertThat(impaired()).containsExactly(4);
 
         first.run();
-        seconds(7);
+        seconds(4);
         assertThat(impaired()).containsExactly(5);
         second.run();
     }
@@ -153,7 +181,7 @@ class SlowNodesTest extends Script {
     void eachRelapseDoublesTheProbation() {
         startLoad(5);
         Host host = leader(0);
-        for (int probation : new int[] {20, 40}) {
+        for (int probation : new int[] {6, 12}) {
             Runnable cure = limps.delay(host, 100 * MILLI, 1);
             until("it is slow", () -> !impaired().isEmpty());
             cure.run();
@@ -179,9 +207,9 @@ class SlowNodesTest extends Script {
 
     @Test
     void aNodeThatKeepsComingBackIsGivenNothingAndIsRepaired() {
-        startLoad(6);
+        start(6, BUCKETS);
         Host flapping = leader(0);
-        Runnable cure = limps.flap(flapping, 10_500 * MILLI, 1500 * MILLI);
+        Runnable cure = new Limps(cluster).flap(flapping, 10_500 * MILLI, 1500 * MILLI);
         seconds(36);
         assertThat(member(flapping).getImpairment()).isEqualTo(Impairment.FLAPPING);
 

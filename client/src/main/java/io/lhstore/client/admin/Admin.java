@@ -174,7 +174,7 @@ public final class Admin {
     public Top top(int limit) {
         Request.Inspect inspect =
                 Request.Inspect.newBuilder().setActivity(limit).build();
-        return Top.of(cluster.survey(inspect).infos(), limit);
+        return Top.of(cluster.survey(inspect), limit);
     }
 
     /** Compares every replica with its leader at one snapshot, and checks that each key is in its bucket. */

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  *
  * @param conflicts by refused locks and by waits for the turn on a key
  * @param nodes all that answered, the busiest first
- * @param snapshots the oldest that clients have kept open for over a second
+ * @param snapshots the oldest that are held, or that clients have kept open for over a second
  * @param latency of a sample of the requests to all nodes, since each one started
  */
 public record Top(
@@ -47,22 +47,21 @@ public record Top(
     /** A bucket, and the node that leads it. */
     public record Bucket(int number, long bytes, int node) {}
 
-    /** A snapshot, and the address from which its client is connected to a node. */
-    public record OpenSnapshot(long timestamp, String client) {}
+    /** A snapshot, and who keeps it: the address that a client is connected from, or {@code hold NAME}. */
+    public record OpenSnapshot(long timestamp, String holder) {}
 
     /** A histogram, with one more count than bounds, which are in seconds. */
     public record Latency(List<Double> bounds, List<Long> counts) {}
 
-    static Top of(List<NodeInfo> infos, int limit) {
+    static Top of(Survey survey, int limit) {
+        List<NodeInfo> infos = survey.infos();
         return new Top(
                 rows(infos, Activity::getReads, limit),
                 rows(infos, Activity::getWrites, limit),
                 rows(infos, Activity::getConflicts, limit),
                 greatest(infos.stream().map(Top::node), Node::busy, infos.size()),
                 greatest(infos.stream().flatMap(Top::buckets), Bucket::bytes, limit),
-                infos.stream()
-                        .flatMap(info -> info.getActivity().getSnapshotsList().stream())
-                        .map(open -> new OpenSnapshot(open.getTimestamp(), open.getClient()))
+                Stream.concat(infos.stream().flatMap(Top::snapshots), holds(survey))
                         .sorted(Comparator.comparingLong(OpenSnapshot::timestamp))
                         .limit(limit)
                         .toList(),
@@ -99,6 +98,16 @@ public record Top(
         return info.getActivity().getBucketsList().stream()
                 .map(bucket -> new Bucket(
                         bucket.getNumber(), bucket.getBytes(), info.getMember().getId()));
+    }
+
+    private static Stream<OpenSnapshot> snapshots(NodeInfo info) {
+        return info.getActivity().getSnapshotsList().stream()
+                .map(open -> new OpenSnapshot(open.getTimestamp(), open.getClient()));
+    }
+
+    private static Stream<OpenSnapshot> holds(Survey survey) {
+        return survey.layout().holds().stream()
+                .map(hold -> new OpenSnapshot(hold.getTimestamp(), "hold " + hold.getName()));
     }
 
     private static Latency latency(List<NodeInfo> infos) {

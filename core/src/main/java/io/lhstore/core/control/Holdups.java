@@ -131,7 +131,8 @@ final class Holdups {
     private String whyNothingExpires(boolean oracleSilent) {
         return oracleSilent
                 ? "the oracle has no leader"
-                : "the snapshot at timestamp " + safePoint.collectable() + " is still open or held";
+                : "the snapshot at timestamp " + safePoint.collectable()
+                        + " is still open or held: `lhstore top` shows by whom";
     }
 
     private String whyNoSplit() {

@@ -4,7 +4,6 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Vitals;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -24,10 +23,6 @@ final class SlowNodes {
     /** With fewer answers, a window says nothing. */
     private static final int LEAST_ANSWERS = 3;
 
-    private static final int LEAST_RESENT = 4;
-    /** Linux's shortest time-out for a lost segment. */
-    private static final int RESEND_MILLIS = 200;
-
     private static final int TIMES_THE_MEDIAN = 4;
     /** A window at twice the limit adds this much to a node's score, one above it 1, and a good one takes 1 away. */
     private static final int BAD_WINDOW = 3;
@@ -37,22 +32,11 @@ final class SlowNodes {
     private static final int MOST_SLOW = 10;
     private static final int MOST_DOUBLINGS = 6;
 
-    /** What is known of one node's pace. */
+    /** One node's record. */
     private static final class Pace {
         final NodeLoad host;
-        /** In this window. */
-        final List<Vitals.Lag> seen = new ArrayList<>();
-
-        int answers;
-        int stalledMillis;
-        long segments;
-        long resent;
-        long allegedSquares;
-        long squares;
-        long lateMillis;
-        long diskMillis;
+        Evidence window = new Evidence();
         boolean warming;
-
         int score;
         /** When it last had the score of a slow node. */
         long slowAt;
@@ -64,20 +48,13 @@ final class SlowNodes {
             slowAt = now;
         }
 
-        /** The root of the mean square, so that rare long waits, as after a lost packet, count as the tail feels them. */
         double lateness() {
-            return Math.max(Math.sqrt((double) squares / Math.max(1, answers)), lossMillis());
-        }
-
-        /** The same for its clients, each of whom waits for a time-out when a segment is lost. */
-        double lossMillis() {
-            return resent < LEAST_RESENT ? 0 : RESEND_MILLIS * Math.sqrt((double) resent / Math.max(resent, segments));
+            return window.lateness();
         }
 
         @Override
         public String toString() {
-            return "node %d %.1f (%d answers, disk %d, stalled %d, resent %d)"
-                    .formatted(host.id, lateness(), answers, diskMillis, stalledMillis, resent);
+            return "node " + host.id + " " + window;
         }
     }
 
@@ -101,11 +78,7 @@ final class SlowNodes {
 
     void hear(NodeLoad host, Vitals vitals) {
         Pace pace = pace(host);
-        pace.seen.addAll(vitals.getLagsList());
-        pace.answers += vitals.getProbesAnswered();
-        pace.stalledMillis += vitals.getStalledMillis();
-        pace.segments += vitals.getSegments();
-        pace.resent += vitals.getResentSegments();
+        pace.window.addOwn(vitals);
         pace.warming = vitals.getWarming();
     }
 
@@ -117,7 +90,7 @@ final class SlowNodes {
         windowEnd = now + windowMillis;
         weighTestimony();
         List<Pace> judged = paces.values().stream()
-                .filter(pace -> pace.answers >= LEAST_ANSWERS && !pace.warming)
+                .filter(pace -> pace.window.answers >= LEAST_ANSWERS && !pace.warming)
                 .sorted(Comparator.comparingDouble(Pace::lateness))
                 .toList();
         LOG.debug("Lateness in ms: {}", judged);
@@ -135,37 +108,25 @@ final class SlowNodes {
             if (now - pace.slowAt > probation(pace)) {
                 acquit(pace);
             }
-            pace.seen.clear();
-            pace.answers = 0;
-            pace.stalledMillis = 0;
-            pace.segments = 0;
-            pace.resent = 0;
-            pace.allegedSquares = 0;
-            pace.squares = 0;
-            pace.lateMillis = 0;
-            pace.diskMillis = 0;
+            pace.window = new Evidence();
         }
     }
 
     /** To a slow node all others seem slow, so the word of those that look worst does not count. */
     private void weighTestimony() {
-        paces.values().forEach(witness -> hear(witness, (accused, lag) -> accused.allegedSquares += lag.getSquares()));
+        paces.values().forEach(witness -> testify(witness, Evidence::allege));
         paces.values().stream()
                 .filter(pace -> !isSlow(pace))
-                .sorted(Comparator.comparingLong(pace -> -pace.allegedSquares))
+                .sorted(Comparator.comparingLong(pace -> -pace.window.allegedSquares))
                 .skip(mostSlow())
-                .forEach(witness -> hear(witness, (accused, lag) -> {
-                    accused.squares += lag.getSquares();
-                    accused.lateMillis += lag.getMillis();
-                    accused.diskMillis += lag.getDiskMillis();
-                }));
+                .forEach(witness -> testify(witness, Evidence::accept));
     }
 
-    private void hear(Pace witness, BiConsumer<Pace, Vitals.Lag> testimony) {
-        for (Vitals.Lag lag : witness.seen) {
+    private void testify(Pace witness, BiConsumer<Evidence, Vitals.Lag> testimony) {
+        for (Vitals.Lag lag : witness.window.seen) {
             Pace accused = paces.get(lag.getNode());
             if (accused != null) {
-                testimony.accept(accused, lag);
+                testimony.accept(accused.window, lag);
             }
         }
     }
@@ -175,7 +136,7 @@ final class SlowNodes {
     }
 
     private boolean isStalled(Pace pace) {
-        return pace.stalledMillis > windowMillis / 8;
+        return pace.window.stalledMillis > windowMillis / 8;
     }
 
     private int points(Pace pace, double usualMillis) {
@@ -184,10 +145,10 @@ final class SlowNodes {
             return -1;
         }
         // No single pause counts for much in the stalled time, so two such windows are proof enough.
-        if (pace.stalledMillis > windowMillis / 3) {
+        if (pace.window.stalledMillis > windowMillis / 3) {
             return SLOW_SCORE / 2;
         }
-        if (pace.lateness() > 2 * limit || pace.lossMillis() > limit) {
+        if (pace.lateness() > 2 * limit || pace.window.lossMillis() > limit) {
             return BAD_WINDOW;
         }
         // A node that does the work of another, or copies buckets, may well be somewhat late.
@@ -218,9 +179,7 @@ final class SlowNodes {
         if (isStalled(pace)) {
             return Impairment.SLOW_CPU;
         }
-        return 2 * pace.diskMillis > pace.lateMillis && pace.lossMillis() < pace.lateness()
-                ? Impairment.SLOW_DISK
-                : Impairment.SLOW_NETWORK;
+        return pace.window.blamesDisk() ? Impairment.SLOW_DISK : Impairment.SLOW_NETWORK;
     }
 
     /** Only a few nodes are set aside. One that has kept up for a while gives its place to one that is slow now. */

@@ -53,7 +53,11 @@ final class Probes {
     void tick() {
         stalledMillis += (int) Math.max(0, context.now() - tickedAt - 2 * tickMillis);
         tickedAt = context.now();
-        if (context.layout.featureLevel() < 2 || !probing.isDue() || !hasServed()) {
+        if (context.layout.featureLevel() < 2 || !probing.isDue()) {
+            return;
+        }
+        // One that has been set aside serves nothing, and must still show whether it keeps up.
+        if (!hasServed() && context.fitness.isFit(context.self())) {
             return;
         }
         if (surveying.isDue()) {

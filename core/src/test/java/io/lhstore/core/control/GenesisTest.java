@@ -54,7 +54,7 @@ class GenesisTest {
     void refusesClustersThatCannotWork() {
         assertThatThrownBy(() -> layout(init(2, 3, 1))).hasMessageContaining("3 replicas need as many storage nodes");
         assertThatThrownBy(() -> layout(init(3, 0, 1))).hasMessageContaining("number of replicas");
-        assertThatThrownBy(() -> layout(init(3, 3, -1))).hasMessageContaining("at most 1000000 buckets");
+        assertThatThrownBy(() -> layout(init(3, 3, -1))).hasMessageContaining("at most 16777216 buckets");
         AdminRequest.Init.Builder twice = init(3, 3, 1);
         twice.getMembersBuilder(2).setAddress("127.0.0.1:7400");
         assertThatThrownBy(() -> layout(twice)).hasMessageContaining("listed twice");
