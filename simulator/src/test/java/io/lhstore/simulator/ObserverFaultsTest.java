@@ -8,14 +8,23 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.engine.Backlogs;
 import io.lhstore.client.engine.Feed;
 import io.lhstore.client.engine.Writes;
+import io.lhstore.core.bucket.BucketCommand;
+import io.lhstore.core.runtime.Messages;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Commands;
 import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.world.Host;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** How work reaches the workers of an observer, and what they cost when there is none. */
@@ -75,6 +84,39 @@ class ObserverFaultsTest extends Script {
         seconds(8);
 
         assertThat(handled).hasSize(60).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aRunIsRefusedWhileItsNotificationIsBeingSpilled() {
+        settings = settings.with(Setting.NOTIFICATION_BYTES, 1000);
+        startObserved(3);
+        Hold<RaftMessage> spills =
+                hold(RaftMessage.class, message -> !spilledIn(message).isEmpty());
+        var unused = write(
+                someone, "1", IntStream.range(0, 12).mapToObj(i -> "row/" + i).toArray(String[]::new));
+        until("a spill is proposed", spills::hasCaught);
+        ByteString notice = spilledIn(spills.caught.getFirst().message()).getFirst();
+
+        CompletableFuture<Response> answer = ask(
+                (Host) spills.caught.getFirst().from().endpoint(),
+                Request.newBuilder()
+                        .setKey(notice)
+                        .setTimestamp(timestamp())
+                        .setPrewrite(Request.Prewrite.newBuilder().setPrimary(notice)));
+        world.run(20 * MILLI);
+        spills.release();
+
+        assertThat(await(answer).getCode()).isEqualTo(Response.Code.NOT_PENDING);
+    }
+
+    private static List<ByteString> spilledIn(RaftMessage message) {
+        return message.getEntriesList().stream()
+                .filter(entry -> Groups.isBucket(message.getGroup()))
+                .flatMap(entry -> Messages.parse(Commands.parser(), entry.getCommand()).getCommandsList().stream())
+                .flatMap(command -> BucketCommand.decode(command) instanceof BucketCommand.Spill spill
+                        ? spill.notices().stream()
+                        : Stream.empty())
+                .toList();
     }
 
     private void startObserved(int nodes) {

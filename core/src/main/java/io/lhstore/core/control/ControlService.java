@@ -2,8 +2,8 @@ package io.lhstore.core.control;
 
 import io.lhstore.core.replica.Service;
 import io.lhstore.core.replica.Tenure;
+import io.lhstore.core.runtime.Basics;
 import io.lhstore.core.runtime.Call;
-import io.lhstore.core.runtime.Context;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Holdup;
@@ -18,7 +18,7 @@ import java.util.List;
 public final class ControlService implements Service {
     private final Layout layout;
     private final Tenure tenure;
-    private final Context context;
+    private final Basics context;
     private final Controller controller;
     private final Crews crews;
     private final long id;

@@ -1,6 +1,6 @@
 package io.lhstore.core.node;
 
-import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.protocol.FeatureLevel;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Member;
@@ -14,11 +14,11 @@ import org.slf4j.LoggerFactory;
 final class Compatibility {
     private static final Logger LOG = LoggerFactory.getLogger(Compatibility.class);
 
-    private final Context context;
+    private final PeerContext context;
     private final int supported;
     private final Set<String> turnedAway = new HashSet<>();
 
-    Compatibility(Context context, Member self) {
+    Compatibility(PeerContext context, Member self) {
         this.context = context;
         supported = FeatureLevel.of(self.getFeatureLevel());
     }

@@ -1,6 +1,6 @@
 package io.lhstore.core.node;
 
-import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.PeerMessage;
 import java.util.HashSet;
@@ -20,12 +20,12 @@ final class Seeds {
     private static final int ASKED_AT_ONCE = 8;
 
     private final List<String> addresses;
-    private final Context context;
+    private final PeerContext context;
     private final Map<Long, Long> heardAtByCluster = new TreeMap<>();
     private final Set<Integer> foreignNodes = new HashSet<>();
     private int next;
 
-    Seeds(List<String> given, String self, Context context) {
+    Seeds(List<String> given, String self, PeerContext context) {
         addresses = given.stream().filter(seed -> !seed.equals(self)).distinct().toList();
         this.context = context;
     }

@@ -1,6 +1,6 @@
 package io.lhstore.core.node;
 
-import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Basics;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.TablePages;
@@ -13,11 +13,11 @@ final class TableExchange {
     /** About the least that a packed placement takes. */
     private static final int PLACEMENT_BYTES = 8;
 
-    private final Context context;
+    private final Basics context;
     private final int pagePlacements;
     private final TablePages arriving = new TablePages();
 
-    TableExchange(Context context) {
+    TableExchange(Basics context) {
         this.context = context;
         pagePlacements = Math.max(1, context.settings.getInt(Setting.BATCH_BYTES) / PLACEMENT_BYTES);
     }

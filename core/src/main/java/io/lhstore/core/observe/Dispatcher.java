@@ -1,6 +1,6 @@
 package io.lhstore.core.observe;
 
-import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
@@ -43,7 +43,7 @@ public final class Dispatcher {
         final SequencedMap<Long, Waiter> waiters = new LinkedHashMap<>();
     }
 
-    private final Context context;
+    private final PeerContext context;
     private final Period review;
     private final List<BucketJobs> buckets = new ArrayList<>();
     private final Map<String, Market> markets = new TreeMap<>();
@@ -52,7 +52,7 @@ public final class Dispatcher {
     private final long mostPerBucket;
     private long lastTicket;
 
-    public Dispatcher(Context context) {
+    public Dispatcher(PeerContext context) {
         this.context = context;
         review = context.every(Setting.HEARTBEAT_MILLIS);
         memoryBytes = context.settings.get(Setting.NOTIFICATION_BYTES);

@@ -2,8 +2,8 @@ package io.lhstore.core.oracle;
 
 import io.lhstore.core.replica.Service;
 import io.lhstore.core.replica.Tenure;
+import io.lhstore.core.runtime.Basics;
 import io.lhstore.core.runtime.Call;
-import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
@@ -28,7 +28,7 @@ public final class OracleService implements Service {
 
     private final Oracle oracle;
     private final Tenure tenure;
-    private final Context context;
+    private final Basics context;
     private final long lead;
     private final Skips skips;
 

@@ -1,7 +1,7 @@
 package io.lhstore.core.oracle;
 
 import io.lhstore.core.replica.Tenure;
-import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
@@ -19,14 +19,14 @@ public final class OracleWatch {
     /** A question is repeated this often, and not when it fails: one to a dead leader takes long to. */
     private static final long ASK_MILLIS = 20;
 
-    private final Context context;
+    private final PeerContext context;
     private List<Waiter> waiters = new ArrayList<>();
     private long questions;
     private long nextAskAt;
     private boolean wanted;
     private long newest;
 
-    public OracleWatch(Context context) {
+    public OracleWatch(PeerContext context) {
         this.context = context;
     }
 
@@ -73,7 +73,7 @@ public final class OracleWatch {
         Request request = Request.newBuilder()
                 .setTimestamps(Request.Timestamps.newBuilder().setCount(1).setAbove(above))
                 .build();
-        context.questions.add(new Context.Question(request, answer -> {
+        context.questions.add(new PeerContext.Question(request, answer -> {
             if (answer.getCode() == Response.Code.OK) {
                 answered(question, answer.getTimestamp());
             }

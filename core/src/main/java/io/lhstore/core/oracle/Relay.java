@@ -1,7 +1,7 @@
 package io.lhstore.core.oracle;
 
 import io.lhstore.core.runtime.Call;
-import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
@@ -22,7 +22,7 @@ public final class Relay {
 
     private record Asker(Call call, boolean preview) {}
 
-    private final Context context;
+    private final PeerContext context;
     private final Period tick;
     private int previewsLeft;
     private List<Asker> calls = new ArrayList<>();
@@ -31,7 +31,7 @@ public final class Relay {
     private long oldestOpen;
     private boolean preview;
 
-    public Relay(Context context) {
+    public Relay(PeerContext context) {
         this.context = context;
         tick = context.every(Setting.TICK_MILLIS);
     }
@@ -77,7 +77,7 @@ public final class Relay {
                         .setOldestOpen(oldestOpen)
                         .setPreview(preview))
                 .build();
-        context.questions.add(new Context.Question(combined, answer -> {
+        context.questions.add(new PeerContext.Question(combined, answer -> {
             inFlight -= answer.getCode() == Response.Code.PREVIEW ? 0 : 1;
             share(batch, answer.build());
         }));

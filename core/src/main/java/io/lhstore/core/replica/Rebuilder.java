@@ -1,7 +1,7 @@
 package io.lhstore.core.replica;
 
 import com.google.protobuf.MessageLite;
-import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Basics;
 import io.lhstore.protocol.Generations;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
@@ -26,7 +26,7 @@ public final class Rebuilder {
     /** The lost oracle may have issued timestamps that nothing stores, a little ahead of its clock. */
     private static final long ORACLE_MARGIN_MILLIS = 10_000;
 
-    private final Context context;
+    private final Basics context;
     private final Replicas replicas;
     private final long timestamp;
     private final long first;
@@ -35,7 +35,7 @@ public final class Rebuilder {
     /** The groups that are still to be done. */
     private final NavigableMap<Integer, Integer> levels = new TreeMap<>();
 
-    public Rebuilder(Context context, Replicas replicas, Rebuild order) {
+    public Rebuilder(Basics context, Replicas replicas, Rebuild order) {
         this.context = context;
         this.replicas = replicas;
         timestamp = order.getTimestamp();

@@ -3,7 +3,7 @@ package io.lhstore.core.routing;
 import io.lhstore.core.replica.Machine;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
-import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
@@ -20,14 +20,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The best that this node knows of which group a request is for, and who leads it. */
 public final class Directory {
-    private final Context context;
+    private final PeerContext context;
     private final Replicas replicas;
     private final boolean paperForwarding;
 
     /** For the control group and the oracle only: a remembered bucket leader could cost a forward. */
     private final Int2IntMap lastLeaders = new Int2IntOpenHashMap();
 
-    public Directory(Context context, Replicas replicas) {
+    public Directory(PeerContext context, Replicas replicas) {
         this.context = context;
         this.replicas = replicas;
         paperForwarding = context.settings.isOn(Setting.PAPER_FORWARDING);

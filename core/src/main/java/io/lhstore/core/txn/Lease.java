@@ -4,8 +4,8 @@ import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.bucket.BucketCommand;
 import io.lhstore.core.oracle.OracleWatch;
 import io.lhstore.core.replica.Tenure;
+import io.lhstore.core.runtime.Basics;
 import io.lhstore.core.runtime.Call;
-import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Timestamps;
@@ -25,7 +25,7 @@ final class Lease {
 
     private final Bucket bucket;
     private final Tenure tenure;
-    private final Context context;
+    private final Basics context;
     private final Proposals proposals;
     private final OracleWatch oracle;
     private final long span;

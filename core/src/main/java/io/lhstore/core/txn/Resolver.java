@@ -1,7 +1,7 @@
 package io.lhstore.core.txn;
 
 import io.lhstore.core.replica.Tenure;
-import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.wire.Command;
@@ -26,7 +26,7 @@ final class Resolver {
     private static final int FEATURE_LEVEL = 2;
 
     private final Tenure tenure;
-    private final Context context;
+    private final PeerContext context;
     private final Cells cells;
     private final long patienceMillis;
     private final long expiryMillis;
@@ -117,7 +117,7 @@ final class Resolver {
                         .setAbort(expired ? Request.Check.Abort.IF_EXPIRED_OR_ABSENT : Request.Check.Abort.IF_EXPIRED)
                         .setWait(wait))
                 .build();
-        context.questions.add(new Context.Question(check, tenure.whileLasting(answer)));
+        context.questions.add(new PeerContext.Question(check, tenure.whileLasting(answer)));
     }
 
     private void settle(Cell cell, long start, Response.Builder answer) {

@@ -1,7 +1,7 @@
 package io.lhstore.core.txn;
 
+import io.lhstore.core.runtime.Basics;
 import io.lhstore.core.runtime.Call;
-import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.protocol.wire.Response.Code;
 
@@ -10,7 +10,7 @@ final class SafePoint {
     private SafePoint() {}
 
     /** Answers the call, and returns true, if its timestamp is below the limit. */
-    static boolean refuses(Call call, long limit, Context context) {
+    static boolean refuses(Call call, long limit, Basics context) {
         long timestamp = call.request().getTimestamp();
         if (timestamp >= limit) {
             return false;
