@@ -1,11 +1,9 @@
 package io.lhstore.cli;
 
+import io.lhstore.backup.Durable;
 import io.lhstore.bench.ClusterOptions;
-import io.lhstore.cli.bulk.Backup;
-import io.lhstore.cli.bulk.Durable;
 import io.lhstore.cli.bulk.JsonLines;
 import io.lhstore.cli.bulk.Progress;
-import io.lhstore.cli.bulk.RestoreMark;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
@@ -18,10 +16,9 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The commands that move all the data in or out. They report on standard error, apart from the data. */
+/** {@code export} and {@code import}. They report on standard error, apart from the data. */
 final class BulkCommands {
     private static final Path STANDARD_STREAM = Path.of("-");
 
@@ -95,67 +92,6 @@ final class BulkCommands {
                     Store store = cluster.connect()) {
                 Progress progress = new Progress(System.err, "imported");
                 JsonLines.load(in, store, progress);
-                System.err.println(progress);
-                return Exit.DONE;
-            }
-        }
-    }
-
-    @Command(
-            name = "backup",
-            description = "Copy every key at one snapshot, with checksums, while writes go on.",
-            footer = "  lhstore backup /backups/$(date +%%F)")
-    static final class Save implements Callable<Integer> {
-        @Parameters(paramLabel = "DIR", description = "A new or empty folder.")
-        Path folder = Path.of("");
-
-        @Mixin
-        final SnapshotOptions source = new SnapshotOptions();
-
-        @Override
-        public Integer call() throws IOException {
-            try (Store store = source.connect();
-                    Snapshot snapshot = source.open(store)) {
-                Progress progress = new Progress(System.err, "backed up");
-                Backup.write(snapshot, folder, progress);
-                System.err.println(progress + ", as of timestamp " + snapshot.timestamp());
-                return Exit.DONE;
-            }
-        }
-    }
-
-    @Command(
-            name = "restore",
-            description = "Check a backup, and load it into an empty cluster of any size.",
-            footer = {"  lhstore restore /backups/monday", "  lhstore restore /backups/monday --check"})
-    static final class Restore implements Callable<Integer> {
-        @Parameters(paramLabel = "DIR", description = "A folder that backup wrote.")
-        Path folder = Path.of("");
-
-        @Option(names = "--check", description = "Only check the backup. Needs no cluster.")
-        boolean onlyCheck;
-
-        @Option(names = "--resume", description = "Finish a restore of this backup that was interrupted.")
-        boolean resume;
-
-        @Mixin
-        final ClusterOptions cluster = new ClusterOptions();
-
-        @Override
-        public Integer call() throws IOException {
-            Backup backup = Backup.verified(folder);
-            System.err.printf("the backup is whole: %,d keys as of timestamp %d%n", backup.keys(), backup.timestamp());
-            if (onlyCheck) {
-                return Exit.DONE;
-            }
-            try (Store store = cluster.connect()) {
-                RestoreMark.set(
-                        store, "%d keys as of timestamp %d".formatted(backup.keys(), backup.timestamp()), resume);
-                // Applications may have stored timestamps, so the new cluster must not issue those again.
-                store.admin().advanceOracle(backup.timestamp());
-                Progress progress = new Progress(System.err, "restored");
-                backup.restore(store, progress);
-                RestoreMark.clear(store);
                 System.err.println(progress);
                 return Exit.DONE;
             }

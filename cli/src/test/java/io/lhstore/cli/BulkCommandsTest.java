@@ -12,11 +12,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -100,9 +102,10 @@ class BulkCommandsTest {
                         .up(LocalCluster.Options.forTests().nodes(4).buckets(7));
                 Store store = other.builder().connect()) {
             Cli target = new Cli(folder, other.addresses());
-            refusedIf(target, "part-000000.jsonl.gz", BulkCommandsTest::flipBit, "damaged");
+            String part = largestFile(folder.resolve("backup"));
+            refusedIf(target, part, BulkCommandsTest::flipBit, "damaged");
             refusedIf(target, "manifest.json", BulkCommandsTest::flipBit, "damaged");
-            refusedIf(target, "part-000000.jsonl.gz", Files::delete, "missing");
+            refusedIf(target, part, Files::delete, "missing");
             refusedIf(target, "SHA256SUMS", Files::delete, "never finished");
 
             // It demands an empty cluster, so this also shows that the refusals wrote nothing.
@@ -123,6 +126,16 @@ class BulkCommandsTest {
             assertThat(resumed.code()).isEqualTo(2);
             assertThat(resumed.err()).contains("no interrupted restore");
             assertThat(target.run("get", "together0").ok()).isEqualTo("live\n");
+        }
+    }
+
+    private static String largestFile(Path backup) throws IOException {
+        try (Stream<Path> files = Files.list(backup)) {
+            return files.filter(file -> file.toString().endsWith(".keys"))
+                    .max(Comparator.comparingLong(file -> file.toFile().length()))
+                    .orElseThrow()
+                    .getFileName()
+                    .toString();
         }
     }
 

@@ -114,7 +114,7 @@ public enum Operation {
             case TAKE_WORK -> TAKE_WORK;
             case ENLIST -> ENLIST;
             case ASK_BACKLOG -> ASK_BACKLOG;
-            case LOAD -> UNKNOWN;
+            case LOAD -> LOAD;
             case ADMIN -> of(request.getAdmin());
             case OPERATION_NOT_SET -> request.getUnknownFields().isEmpty() ? PING : UNKNOWN;
         };

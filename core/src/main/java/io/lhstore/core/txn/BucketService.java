@@ -28,6 +28,7 @@ public final class BucketService implements Service {
     private final Scans scans;
     private final Prewrites prewrites;
     private final Primaries primaries;
+    private final Loads loads;
     private final Resolver resolver;
     private final Period sweep;
 
@@ -40,6 +41,7 @@ public final class BucketService implements Service {
         jobs = new BucketJobs(bucket, tenure, shared.dispatcher, command -> cells.proposals.add(command, null));
         gets = new Gets(tenure, cells, lease, marks);
         scans = new Scans(tenure, cells, lease, marks, shared.bulk, bucket.range());
+        loads = new Loads(tenure, cells, lease, shared.bulk, bucket.range(), this::serve);
         resolver = new Resolver(tenure, cells);
         prewrites = new Prewrites(tenure, cells, lease, marks, jobs, resolver);
         primaries = new Primaries(tenure, cells);
@@ -49,12 +51,16 @@ public final class BucketService implements Service {
     @Override
     public void serve(Call call) {
         Request request = call.request();
+        if (loads.holdsUp(call)) {
+            return;
+        }
         if ((request.hasGet() || request.hasScan()) && SafePoint.refuses(call, context.safePoint(), context)) {
             return;
         }
         switch (request.getOperationCase()) {
             case GET -> gets.serve(call);
             case SCAN -> scans.serve(call);
+            case LOAD -> loads.serve(call);
             case PREWRITE -> prewrites.serve(call);
             case COMMIT -> {
                 if (request.getCommit().getSecondary()) {
@@ -98,7 +104,11 @@ public final class BucketService implements Service {
 
     @Override
     public boolean isIdle() {
-        return cells.all().isEmpty() && !lease.isKept() && jobs.isIdle() && cells.proposals.unappliedBytes() == 0;
+        return cells.all().isEmpty()
+                && !lease.isKept()
+                && jobs.isIdle()
+                && loads.isIdle()
+                && cells.proposals.unappliedBytes() == 0;
     }
 
     @Override
