@@ -164,11 +164,15 @@ public final class ValueCleaner {
         return Math.max(0, values.bytesInUse() - sample.largeBytesAtMost());
     }
 
-    /** Garbage may take two thirds of the space that it and the retired files would leave beyond the reserve. */
+    /**
+     * Garbage may take half of the space that it and the retired files would leave, beyond the reserve and the largest
+     * compaction. The rest is for the moves, and for other nodes on the same disk.
+     */
     private long excessBytes() {
         long live = sample.largeBytesAtMost();
         long garbage = garbageBytes();
-        long room = (disk.spareBytes() + retiredBytes() + garbage) * 2 / 3;
+        long compaction = Math.min(sample.tableBytes(), database.tuning.firstLevelBytes);
+long room = (disk.spareBytes() - compaction + retiredBytes() + garbage) / 2;
         return garbage - Math.clamp(room, live / 8, live + Math.min(live, SMALL_STORE_BYTES)) - SLACK_BYTES;
     }
 

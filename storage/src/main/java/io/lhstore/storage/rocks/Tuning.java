@@ -72,6 +72,9 @@ public final class Tuning implements AutoCloseable {
     public final int stageBytes;
     public final long tableBytes;
 
+    /** The most that the level below level 0 holds. Merging into it is the largest compaction. */
+    public final long firstLevelBytes;
+
     public final long newestCacheBytes;
     public final long keyFilterBytes;
     private final BloomFilter bloom = new BloomFilter(10);
@@ -82,7 +85,8 @@ public final class Tuning implements AutoCloseable {
     Tuning(long memoryBytes, long storedBytes) throws RocksDBException {
         stageBytes = Math.clamp(memoryBytes / 18, (int) Math.min(memoryBytes / 12, SMALL_STAGE_BYTES), MAX_STAGE_BYTES);
         tableBytes = Math.clamp(stageBytes, MIN_TABLE_BYTES, MAX_TABLE_BYTES);
-        compactionRate = new CompactionRate(LEVEL0_TABLES + 4);
+        firstLevelBytes = 2L * LEVEL0_TABLES * stageBytes;
+compactionRate = new CompactionRate(LEVEL0_TABLES + 4);
         long rest = memoryBytes - (long) STAGES_OF_MEMORY * stageBytes;
         long filter = Math.clamp(rest / 32, Math.min(rest / 6, SMALL_KEY_FILTER_BYTES), MAX_KEY_FILTER_BYTES);
         keyFilterBytes = storedBytes < STORED_PER_FILTER_BYTE * filter ? filter : 0;
@@ -122,7 +126,7 @@ public final class Tuning implements AutoCloseable {
                 max_bytes_for_level_multiplier=8
                 num_levels=16
                 optimize_filters_for_hits=%b
-                """.formatted(LEVEL0_TABLES, 2L * LEVEL0_TABLES * stageBytes, skipsLastFilters));
+                """.formatted(LEVEL0_TABLES, firstLevelBytes, skipsLastFilters));
         small = family(stageBytes / 4, "max_bytes_for_level_base=" + 2L * stageBytes);
     }
 
