@@ -82,7 +82,7 @@ public final class ValueCleaner {
 
     public void clean(long floor) throws RocksDBException {
         try {
-            values.free(floor, disk.freeBytes());
+            values.free(floor, disk.spareBytes());
             census.refresh();
             long budget = budgetBytes();
             while (budget > 0) {
@@ -172,7 +172,7 @@ public final class ValueCleaner {
         long live = sample.largeBytesAtMost();
         long garbage = garbageBytes();
         long compaction = Math.min(sample.tableBytes(), database.tuning.firstLevelBytes);
-long room = (disk.spareBytes() - compaction + retiredBytes() + garbage) / 2;
+        long room = (disk.spareBytes() - compaction + retiredBytes() + garbage) / 2;
         return garbage - Math.clamp(room, live / 8, live + Math.min(live, SMALL_STORE_BYTES)) - SLACK_BYTES;
     }
 

@@ -86,7 +86,7 @@ public final class Tuning implements AutoCloseable {
         stageBytes = Math.clamp(memoryBytes / 18, (int) Math.min(memoryBytes / 12, SMALL_STAGE_BYTES), MAX_STAGE_BYTES);
         tableBytes = Math.clamp(stageBytes, MIN_TABLE_BYTES, MAX_TABLE_BYTES);
         firstLevelBytes = 2L * LEVEL0_TABLES * stageBytes;
-compactionRate = new CompactionRate(LEVEL0_TABLES + 4);
+        compactionRate = new CompactionRate(LEVEL0_TABLES + 4);
         long rest = memoryBytes - (long) STAGES_OF_MEMORY * stageBytes;
         long filter = Math.clamp(rest / 32, Math.min(rest / 6, SMALL_KEY_FILTER_BYTES), MAX_KEY_FILTER_BYTES);
         keyFilterBytes = storedBytes < STORED_PER_FILTER_BYTE * filter ? filter : 0;
@@ -118,8 +118,7 @@ compactionRate = new CompactionRate(LEVEL0_TABLES + 4);
         files = new SstFileManager(Env.getDefault(), null, DELETED_BYTES_PER_SECOND, 2, DELETED_BYTES_PER_STEP);
         database.setRateLimiter(compactionRate.limiter).setSstFileManager(files);
         // Format 1 has tables in all of 16 levels. RocksDB merges them down, a few tables at a time.
-        versions =
-                family(stageBytes / 2, """
+        versions = family(stageBytes / 2, """
                 comparator=leveldb.BytewiseComparator.u64ts
                 level0_file_num_compaction_trigger=%d
                 max_bytes_for_level_base=%d

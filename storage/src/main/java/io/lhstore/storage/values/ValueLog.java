@@ -246,8 +246,8 @@ public final class ValueLog implements AutoCloseable {
         file.sealed = true;
     }
 
-    /** Frees the files that were retired below the stamp, and deletes some of what is freed. */
-    public void free(long stamp, long diskFreeBytes) throws IOException {
+    /** Frees the files that were retired below the stamp, and deletes some: more, the less space is spare. */
+    public void free(long stamp, long spareBytes) throws IOException {
         for (ValueFile file : files()) {
             if (file.retiredAt != 0 && file.retiredAt < stamp) {
                 files.remove(file.id);
@@ -255,7 +255,7 @@ public final class ValueLog implements AutoCloseable {
                 freed.add(path(file.id));
             }
         }
-        freed.trim(Math.max(freed.bytes() - diskFreeBytes, DELETED_BYTES_PER_CALL + freed.bytes() / 128));
+        freed.trim(Math.max(freed.bytes() - spareBytes / 8, DELETED_BYTES_PER_CALL + freed.bytes() / 32));
     }
 
     /** On the disk, with the files that are retired or being deleted. */
