@@ -9,11 +9,10 @@ import java.nio.file.Path;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Three real nodes, of which two lose their disks: every bucket, the control group and the oracle lose a majority. */
+/** Three real nodes. If two lose their disks, every bucket, the control group and the oracle lose a majority. */
 class RecoverCommandTest {
     @TempDir
     Path folder;
@@ -21,10 +20,9 @@ class RecoverCommandTest {
     private LocalCluster cluster;
     private Cli cli;
 
-    @BeforeEach
-    void start() {
+    private void start(int replicas) {
         cluster = LocalCluster.at(folder.resolve("d"))
-                .up(LocalCluster.Options.forTests().nodes(3).buckets(4));
+                .up(LocalCluster.Options.forTests().nodes(3).replicas(replicas).buckets(4));
         cli = new Cli(folder, cluster.addresses());
         String keys = IntStream.range(0, 200)
                 .mapToObj(i -> "put key" + i + " value" + i + "\n")
@@ -39,6 +37,7 @@ class RecoverCommandTest {
 
     @Test
     void emptiedDisksMakeTheClusterWaitUntilItIsRecoveredWhole() throws IOException {
+        start(3);
         String before = cli.run("scan").ok();
         assertThat(cli.run("verify").ok()).contains("200 keys");
         for (int node = 1; node <= 2; node++) {
@@ -66,7 +65,30 @@ class RecoverCommandTest {
     }
 
     @Test
+    void aBucketWithNoSurvivorIsFilledFromABackupAlsoAtASecondTry() throws IOException {
+        start(1);
+        String before = cli.run("scan").ok();
+        cli.run("backup", "saved").ok();
+        cluster.kill(3);
+        Files.move(cluster.data(3), folder.resolve("lost"));
+        cluster.start(3);
+
+        Cli.Result mistyped = cli.run("recover", "--accept-loss", "--backup", "absent");
+        assertThat(mistyped.code()).isEqualTo(2);
+        assertThat(mistyped.out()).contains("none", "all its keys", "buckets with no survivor are empty");
+        assertThat(cli.run("scan").ok().length()).isLessThan(before.length());
+
+        String ranges = mistyped.out().replaceAll("(?s).*--range (.*)`.*", "$1");
+        cli.run("recover", "--accept-loss", "--backup", "saved", "--range", ranges)
+                .ok();
+        assertThat(cli.run("scan").ok()).isEqualTo(before);
+        cli.run("recover", "--accept-loss", "--backup", "saved", "--range", "7-9")
+                .fails(2, "not a hash range");
+    }
+
+    @Test
     void nodesThatWereGivenUpCannotComeBack() {
+        start(3);
         assertThat(cli.run("verify").ok()).contains("200 keys");
         cluster.kill(1);
         cluster.kill(2);
