@@ -7,12 +7,16 @@ import io.lhstore.protocol.Notices;
 import io.lhstore.simulator.world.FrameText;
 import io.lhstore.simulator.world.Violation;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** Judges observers by the versions that reach any disk: no change is lost, and no notification is handled twice. */
 final class ObserverCheck {
@@ -25,6 +29,9 @@ final class ObserverCheck {
 
         /** The commit timestamp by the start. */
         final NavigableMap<Long, Long> runs = new TreeMap<>();
+
+        /** The commit timestamps of all those, negative for runs, in the order in which the bucket applied them. */
+        final SequencedSet<Long> applied = new LinkedHashSet<>();
 
         @Override
         public String toString() {
@@ -53,13 +60,13 @@ final class ObserverCheck {
             return;
         }
         if (!Notices.isInternal(key)) {
-            trail(Notices.notice(Observing.WATCH, key)).writes.add(commit);
+            applied(Notices.notice(Observing.WATCH, key), commit).writes.add(commit);
         } else if (Notices.isTrigger(key)) {
-            trail(Notices.notice(Notices.observer(key), Notices.subject(key)))
+            applied(Notices.notice(Notices.observer(key), Notices.subject(key)), commit)
                     .triggers
                     .put(commit, start);
         } else if (!Notices.isPage(key)) {
-            trail(key).runs.put(start, commit);
+            applied(key, -commit).runs.put(start, commit);
         } else if (value == null) {
             pageRuns.add(start);
         }
@@ -98,20 +105,23 @@ final class ObserverCheck {
     }
 
     /**
-     * A run reads its key, and so waits for the writes that it sees: they can't cause a later run. A trigger may be
-     * committed late, and so may cause any one run that starts above it.
+     * A run needs a change that it sees, and that the run before did not settle: one that committed after that run's start,
+     * or whose lock was still there when that run was applied.
      */
     private static boolean hasCauseForEachRun(Trail trail, NavigableSet<Long> changes) {
+        List<Long> applied = List.copyOf(trail.applied);
         long lastStart = 0;
         long lastCommit = 0;
         int runs = 0;
-        int byTriggers = 0;
         for (Map.Entry<Long, Long> run : trail.runs.entrySet()) {
             long start = run.getKey();
-            byTriggers += trail.writes.subSet(lastStart, start).isEmpty() ? 1 : 0;
-            if (start < lastCommit
-                    || ++runs > changes.headSet(start).size()
-                    || byTriggers > trail.triggers.headMap(start).size()) {
+            long settledBelow = lastStart;
+            int lastRun = applied.indexOf(-lastCommit);
+            boolean caused = IntStream.range(0, applied.indexOf(-run.getValue()))
+                    .anyMatch(i -> applied.get(i) > 0
+                            && applied.get(i) < start
+                            && (applied.get(i) > settledBelow || i > lastRun));
+            if (!caused || start < lastCommit || ++runs > changes.headSet(start).size()) {
                 return false;
             }
             lastStart = start;
@@ -120,7 +130,9 @@ final class ObserverCheck {
         return true;
     }
 
-    private Trail trail(ByteString notice) {
-        return trails.computeIfAbsent(notice, _ -> new Trail());
+    private Trail applied(ByteString notice, long event) {
+        Trail trail = trails.computeIfAbsent(notice, _ -> new Trail());
+        trail.applied.add(event);
+        return trail;
     }
 }

@@ -6,7 +6,6 @@ import static io.lhstore.simulator.world.World.SECOND;
 import com.google.protobuf.ByteString;
 import io.lhstore.checker.History;
 import io.lhstore.client.engine.Backlogs;
-import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Feed;
 import io.lhstore.client.engine.Options;
 import io.lhstore.client.engine.Txn;
@@ -40,8 +39,11 @@ final class Observing {
     private final Dice dice;
     private final ObserverCheck check = new ObserverCheck();
     private final List<Client> workers = new ArrayList<>();
-    private final Client operator;
+
     private final double mishapShare;
+
+    /** Replaced after a failure, since all the nodes that it knows may be gone. */
+    private Client operator;
 
     private int names;
     private boolean defined;
@@ -115,9 +117,12 @@ final class Observing {
 
     private void persist(Supplier<CompletableFuture<Boolean>> step, Runnable done) {
         operator.submit(() -> {
-            var _ = step.get()
-                    .whenComplete((succeeded, failure) ->
-                            world.after(100 * MILLI, failure == null && succeeded ? done : () -> persist(step, done)));
+            var _ = step.get().whenComplete((succeeded, failure) -> {
+                if (failure != null) {
+                    operator = client();
+                }
+                world.after(100 * MILLI, failure == null && succeeded ? done : () -> persist(step, done));
+            });
         });
     }
 
@@ -194,13 +199,13 @@ final class Observing {
         if (calm) {
             return;
         }
-        Engine engine = operator.engine;
-        Txn snapshot = engine.begin();
+        Client reader = operator;
+        Txn snapshot = reader.engine.begin();
         Set<ByteString> notices = new HashSet<>();
-        operator.submit(() -> {
+        reader.submit(() -> {
             var _ = snapshot.start()
-                    .thenCompose(timestamp -> operator.sleep(dice.scaled(MILLI, SECOND))
-                            .thenCompose(rested -> list(snapshot, timestamp, 0, notices))
+                    .thenCompose(timestamp -> reader.sleep(dice.scaled(MILLI, SECOND))
+                            .thenCompose(rested -> list(reader, snapshot, timestamp, 0, notices))
                             .thenRun(() -> check.pendingAt(timestamp, notices)))
                     .whenComplete((done, failure) -> {
                         snapshot.close();
@@ -210,14 +215,15 @@ final class Observing {
         });
     }
 
-    private CompletableFuture<Void> list(Txn snapshot, long timestamp, long position, Set<ByteString> notices) {
-        return Backlogs.of(operator.engine, position, timestamp).thenCompose(bucket -> {
+    private static CompletableFuture<Void> list(
+            Client reader, Txn snapshot, long timestamp, long position, Set<ByteString> notices) {
+        return Backlogs.of(reader.engine, position, timestamp).thenCompose(bucket -> {
             notices.addAll(bucket.getNoticesList());
             long last = bucket.getLastPosition();
             return readLedger(snapshot, Notices.ledger(position), Notices.ledger(position), notices)
                     .thenCompose(read -> last == Range.ALL.last()
                             ? CompletableFuture.completedFuture(null)
-                            : list(snapshot, timestamp, last + 1, notices));
+                            : list(reader, snapshot, timestamp, last + 1, notices));
         });
     }
 

@@ -14,6 +14,7 @@ import io.lhstore.protocol.wire.SnapshotPart;
 import io.lhstore.raft.Leader;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ final class SnapshotSender {
     /** Offers that were refused make way for others. */
     private final Map<Destination, Long> restingUntil = new HashMap<>();
 
+    /** When each destination that found no room last asked, in the order in which they first did. */
+    private final Map<Destination, Long> waiting = new LinkedHashMap<>();
+
     private long allowance;
     private long allowanceAt;
 
@@ -50,15 +54,26 @@ final class SnapshotSender {
         Machine machine = replica.machine();
         if (leader != null
                 && machine != null
-                && transfers.size() < context.settings.get(Setting.SNAPSHOTS_AT_ONCE)
                 && !restingUntil.containsKey(destination)
-                && transfers.stream().noneMatch(transfer -> transfer.destination.equals(destination))) {
+                && transfers.stream().noneMatch(transfer -> transfer.destination.equals(destination))
+                && takeTurn(destination)) {
             leader.snapshotOffered(node);
             Transfer transfer = new Transfer(
                     replica, leader, destination, Encoding.of(machine.save()).toByteString());
             transfers.add(transfer);
             transfer.offer(machine);
         }
+    }
+
+    /**
+     * Groups ask in the same order at every heartbeat. Without a queue, a few whose offers are refused until their parent
+     * has had its snapshot could keep the parent out for ever.
+     */
+    private boolean takeTurn(Destination destination) {
+        waiting.put(destination, context.now());
+        long room = context.settings.get(Setting.SNAPSHOTS_AT_ONCE) - transfers.size();
+        return waiting.keySet().stream().limit(room).anyMatch(destination::equals)
+                && waiting.remove(destination) != null;
     }
 
     void acknowledged(SnapshotAck ack) {
@@ -73,6 +88,10 @@ final class SnapshotSender {
         long earned = bytesPerSecond * (context.now() - allowanceAt) / 1000;
         allowance = Math.min(Math.max(partBytes, earned), allowance + earned);
         allowanceAt = context.now();
+        if (!waiting.isEmpty()) {
+            long patience = 3 * context.settings.get(Setting.HEARTBEAT_MILLIS);
+            waiting.values().removeIf(askedAt -> context.now() - askedAt > patience);
+        }
         if (!restingUntil.isEmpty()) {
             restingUntil.values().removeIf(until -> until <= context.now());
         }
