@@ -30,6 +30,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private static final int STALLED_FRAME_SWEEPS = 10;
     private static final int UNUSED_PEER_SWEEPS = 60;
+    /** From this size on, a write costs more for its bytes than for its system call. */
+    private static final int GATHERED_BYTES = 32 << 10;
 
     final long number;
     private final NettyNetwork network;
@@ -50,6 +52,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private volatile @Nullable SocketThread thread;
 
     private boolean moving;
+    /** Roughly how many answers this client waits for. */
+    private int unanswered;
     private boolean toPeer;
     private boolean admitted;
     private long unfinishedBytes;
@@ -106,21 +110,42 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private void send(Frame frame) {
         queue.count(frame.getSerializedSize(), toPeer);
-        sendCounted(frame);
+        sendCounted(frame, false);
     }
 
-    /** The socket may have moved on while the frame was on its way to this thread. */
-    void sendCounted(Frame frame) {
+    /**
+     * The socket may have moved on while the frame was on its way to this thread.
+     *
+     * @param mayWait whether the frame may wait for the answers to the client's other requests
+     * @return whether it does: then call {@link #stopWaiting} soon
+     */
+    boolean sendCounted(Frame frame, boolean mayWait) {
         if (!channel.eventLoop().inEventLoop()) {
-            channel.eventLoop().execute(() -> sendCounted(frame));
-            return;
+            channel.eventLoop().execute(() -> sendCounted(frame, false));
+            return false;
         }
         sweepsSinceWrite = 0;
         if (frame.getSerializedSize() > 0) {
             sweepsSinceUse = 0;
         }
         timer.answered(frame);
-        queue.send(frame, toPeer);
+        queue.add(frame, toPeer);
+        for (int i = 0; unanswered > 0 && i < frame.getResponsesCount(); i++) {
+            unanswered -= frame.getResponses(i).getCode() == Response.Code.PREVIEW ? 0 : 1;
+        }
+        if (mayWait && unanswered > 0 && queue.bytes() < GATHERED_BYTES) {
+            return true;
+        }
+        queue.flush(toPeer);
+        return false;
+    }
+
+    /** An answer that is this late is not waited for again. */
+    void stopWaiting() {
+        if (queue.bytes() > 0 && channel.eventLoop().inEventLoop()) {
+            unanswered = 0;
+            queue.flush(false);
+        }
     }
 
     /** What the old thread has read reaches the node before anything that the new one reads. */
@@ -196,6 +221,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         } else {
             if (!toPeer) {
                 timer.asked(frame);
+                for (int i = 0; i < frame.getRequestsCount(); i++) {
+                    unanswered += frame.getRequests(i).getId() == 0 ? 0 : 1;
+                }
             }
             deliver(role == Role.CLIENT ? withoutForbidden(frame) : frame);
         }

@@ -41,10 +41,10 @@ final class SendQueue {
         (forPeer ? traffic.queuedForPeers : traffic.queuedForClients).add(change);
     }
 
-    /** From the socket's thread, for a frame that has been counted. */
-    void send(Frame frame, boolean forPeer) {
+    /** From the socket's thread, for a frame that has been counted. It leaves at the next {@link #flush}. */
+    void add(Frame frame, boolean forPeer) {
         int size = frame.getSerializedSize();
-        channel.writeAndFlush(frame).addListener(written -> {
+        channel.write(frame).addListener(written -> {
             count(-size, forPeer);
             reviewReading(forPeer);
             if (!written.isSuccess()) {
@@ -53,6 +53,10 @@ final class SendQueue {
                 drained.run();
             }
         });
+    }
+
+    void flush(boolean forPeer) {
+        channel.flush();
         reviewReading(forPeer);
     }
 
