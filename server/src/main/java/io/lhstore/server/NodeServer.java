@@ -129,7 +129,6 @@ final class NodeServer {
                     network.flush();
                 },
                 metrics::turnTook);
-        loop.hurryWhile(node::isHurried);
         long origin = System.nanoTime();
         Runnable tick = () -> node.tick((System.nanoTime() - origin) / 1_000_000, System.currentTimeMillis());
         tick.run();

@@ -122,7 +122,6 @@ final class Commit {
         engine.renewals.start(this);
         CompletableFuture<Request.Commit.Builder> early = engine.featureLevel() >= 2 ? askOracle() : null;
         prewrites.run().whenComplete((locked, failure) -> {
-            turns.hurryIfHeld();
             if (failure != null) {
                 abort(prewrites.sent(), failure);
             } else if (death == CommitStage.SOME_LOCKS || death == CommitStage.ALL_LOCKS) {
@@ -205,7 +204,6 @@ final class Commit {
     }
 
     private void decide(Request.Commit.Builder decision, @Nullable Throwable failure) {
-        turns.hurryIfHeld();
         if (failure != null) {
             abort(writes.size(), failure);
             return;

@@ -35,7 +35,6 @@ public final class Engine {
     /** For the reads of snapshots, call by call, since a snapshot may stay open for hours. */
     final Admission readAdmission;
 
-    boolean hurried;
     private final Peers peers;
     private final Router router;
 
@@ -85,16 +84,10 @@ public final class Engine {
 
     /** Sends what has gathered: as a rule one frame for each node. */
     public void flush() {
-        hurried = false;
         admission.admit();
         readAdmission.admit();
         oracle.flush();
         calls.flush();
-    }
-
-    /** Whether the holder of a turn has something to send, which a whole queue waits for. */
-    public boolean isHurried() {
-        return hurried;
     }
 
     public void limitTransactions(int maxTransactions) {

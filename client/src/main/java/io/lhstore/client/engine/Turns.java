@@ -42,11 +42,6 @@ final class Turns {
         return wanted.size() < MOST_KEYS && wanted.add(key);
     }
 
-    /** Call this with each step of the transaction. */
-    void hurryIfHeld() {
-        engine.hurried |= !held.isEmpty();
-    }
-
     /** What a prewrite of this key shows. */
     long ticketFor(ByteString key) {
         return held.containsKey(key) ? ticket : 0;
@@ -66,7 +61,6 @@ final class Turns {
                     .thenApply(granted -> {
                         engine.tally.turns++;
                         held.put(key, granted.getGrant());
-                        hurryIfHeld();
                         return granted.getCode() == Response.Code.OK ? granted.getTimestamp() : 0;
                     });
         }
@@ -86,7 +80,6 @@ final class Turns {
 
     /** A commit ends its turns by itself. */
     void used() {
-        engine.hurried |= held.size() > 1;
         held.clear();
     }
 
@@ -96,7 +89,6 @@ final class Turns {
     }
 
     private void release(ByteString key) {
-        engine.hurried = true;
         engine.calls.post(request(key, true), true);
     }
 

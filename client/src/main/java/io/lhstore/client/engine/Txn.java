@@ -50,7 +50,6 @@ public final class Txn {
     }
 
     private CompletableFuture<Long> start(long deadline) {
-        turns.hurryIfHeld();
         if (start == null) {
             CompletableFuture<Long> timestamp = attempts == null
                     ? engine.oracle.timestamp(preview, deadline)
@@ -73,7 +72,6 @@ public final class Txn {
     }
 
     private long hold(long timestamp) {
-        turns.hurryIfHeld();
         if (!closed) {
             engine.oracle.hold(this, timestamp);
         }

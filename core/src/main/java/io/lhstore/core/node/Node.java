@@ -168,11 +168,6 @@ public final class Node {
         context.outbox.flush(this::sign);
     }
 
-    /** Whether latency now matters more than large batches, for this node or a peer. */
-    public boolean isHurried() {
-        return context.hurry.isOn() || context.peers.anyHurried(context.now());
-    }
-
     public void setProcess(ProcessView process) {
         context.process = process;
     }
@@ -206,8 +201,7 @@ public final class Node {
                 .setDiskFull(context.disk.isFull())
                 .setLockCutoff(context.peers.lockCutoff(context.self()))
                 .setStrained(admission.isStrained() || replicas.isSettling())
-                .setLeaving(context.peers.isGone(context.self()))
-                .setHurried(context.hurry.isOn());
+                .setLeaving(context.peers.isGone(context.self()));
     }
 
     private void receiveFromPeer(int from, Frame frame) {

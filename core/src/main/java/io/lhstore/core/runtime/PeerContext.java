@@ -15,12 +15,10 @@ public sealed class PeerContext extends Basics permits Context {
 
     public final Peers peers = new Peers();
     public final Queue<Question> questions = new ArrayDeque<>();
-    public final Hurry hurry;
     public final Outbox outbox;
 
     PeerContext(Settings settings, Environment environment) {
         super(settings, environment.random());
-        hurry = new Hurry(clock);
         outbox = new Outbox(environment.network(), layout, counters, settings);
     }
 }

@@ -18,7 +18,6 @@ public final class Peers {
     private final IntSet full = new IntOpenHashSet();
     private final IntSet gone = new IntOpenHashSet();
     private final Int2LongMap lockCutoff = new Int2LongOpenHashMap();
-    private long hurriedUntil;
     private long oldestView;
 
     /** No live node routes under an older table than this. */
@@ -32,9 +31,6 @@ public final class Peers {
 
     public void heard(Frame frame, long now) {
         int node = frame.getFrom();
-        if (frame.getHurried()) {
-            hurriedUntil = now + FLAG_MILLIS;
-        }
         if (frame.getStrained()) {
             strainedUntil.put(node, now + FLAG_MILLIS);
         }
@@ -92,10 +88,6 @@ public final class Peers {
 
     public boolean isStrained(int node, long now) {
         return now < strainedUntil.get(node);
-    }
-
-    public boolean anyHurried(long now) {
-        return now < hurriedUntil;
     }
 
     public boolean anyFull() {

@@ -102,7 +102,6 @@ final class Primaries {
             call.reply(Code.INVALID, "this key is not the transaction's primary");
         } else if (request.hasCommit()) {
             context.count(Counter.COMMITS);
-            context.hurry.committed();
             long commit = request.getCommit().getCommit();
             Turns.offerSpare(cell, request.getCommit());
             tell(call, cells.commit(cell, commit, true), commit);

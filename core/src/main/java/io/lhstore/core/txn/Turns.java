@@ -32,8 +32,6 @@ final class Turns {
         private long spare;
     }
 
-    private static final int LONG_QUEUE = 2;
-
     private final Context context;
     private final Consumer<Cell> onWanted;
     private final Consumer<Cell> onIdle;
@@ -141,9 +139,6 @@ final class Turns {
                 queue.holder = next.call.request().getTimestamp();
                 queue.grantedAt = context.now();
                 context.count(Counter.TURNS);
-                if (queue.waiting.size() >= LONG_QUEUE) {
-                    context.hurry.queued();
-                }
                 long start = next.grantMet == queue.grant ? 0 : queue.spare;
                 queue.grant = context.random.nextLong() | 1;
                 next.call.reply(Response.newBuilder().setTimestamp(start).setGrant(queue.grant));

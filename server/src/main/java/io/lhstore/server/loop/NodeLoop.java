@@ -4,7 +4,6 @@ import io.lhstore.storage.os.ThreadPriority;
 import io.lhstore.transport.PacedLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 
@@ -19,7 +18,6 @@ public final class NodeLoop extends PacedLoop {
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private Runnable flush = () -> {};
     private LongConsumer turnNanos = nanos -> {};
-    private BooleanSupplier hurried = () -> false;
     private IntSupplier clients = () -> 0;
 
     public NodeLoop() {
@@ -30,11 +28,6 @@ public final class NodeLoop extends PacedLoop {
     public void endTurnsWith(Runnable flush, LongConsumer turnNanos) {
         this.flush = flush;
         this.turnNanos = turnNanos;
-    }
-
-    /** From this loop's thread: says when turns must follow each other with no rest. */
-    public void hurryWhile(BooleanSupplier hurried) {
-        this.hurried = hurried;
     }
 
     /** From this loop's thread. */
@@ -62,7 +55,7 @@ public final class NodeLoop extends PacedLoop {
 
     @Override
     protected boolean servesCrowd() {
-        return clients.getAsInt() >= CROWD && !hurried.getAsBoolean();
+        return clients.getAsInt() >= CROWD;
     }
 
     @Override

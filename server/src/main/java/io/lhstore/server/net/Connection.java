@@ -54,6 +54,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private boolean moving;
     /** Roughly how many answers this client waits for. */
     private int unanswered;
+
     private boolean toPeer;
     private boolean admitted;
     private long unfinishedBytes;

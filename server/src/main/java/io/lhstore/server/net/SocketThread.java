@@ -127,7 +127,8 @@ final class SocketThread extends PacedLoop {
             }
         }
         if (!waiting.isEmpty()) {
-            Future<?> unused = schedule(() -> waiting.forEach(Connection::stopWaiting), WAIT_MICROS, TimeUnit.MICROSECONDS);
+            Future<?> unused =
+                    schedule(() -> waiting.forEach(Connection::stopWaiting), WAIT_MICROS, TimeUnit.MICROSECONDS);
         }
     }
 }
