@@ -34,7 +34,12 @@ record Scenario(
         Set<Fault> faults,
         long faultGap,
         double briefShare,
-        long operationGap) {
+        long operationGap,
+        boolean observed) {
+    private static final double OBSERVED_SHARE = 0.3;
+
+    /** The least that observers store for a transaction. The bucket size must allow for it, or the file has hundreds. */
+    private static final long OBSERVER_BYTES = 20;
 
     static Scenario draw(Dice dice) {
         int replicas = dice.chance(0.25) ? dice.oneOf(1, 2, 4, 5, 5, 5) : 3;
@@ -53,7 +58,9 @@ record Scenario(
         boolean flurry = dice.chance(0.4);
         int rows = (int) dice.scaled(4, 100);
         int transactions = dice.between(80, 400) * length;
-        long finalBytes = Math.min(rows * 4L, transactions) * Programs.MEAN_ROW_BYTES;
+        boolean observed = dice.chance(OBSERVED_SHARE);
+        long finalBytes = Math.min(rows * 4L, transactions) * Programs.MEAN_ROW_BYTES
+                + (observed ? transactions * OBSERVER_BYTES : 0);
         return new Scenario(
                 nodes,
                 replicas,
@@ -68,7 +75,8 @@ record Scenario(
                 faults,
                 flurry ? dice.scaled(80 * MILLI, 600 * MILLI) : dice.scaled(300 * MILLI, 2 * SECOND),
                 flurry ? 0.9 : 0.4,
-                dice.scaled(SECOND, 10 * SECOND));
+                dice.scaled(SECOND, 10 * SECOND),
+                observed);
     }
 
     /** Default timing, with the data scaled down so that a file of one bucket a node still splits. */
@@ -95,7 +103,8 @@ record Scenario(
                 faults,
                 SECOND / 2,
                 0.5,
-                5 * SECOND);
+                5 * SECOND,
+                false);
     }
 
     private static Set<Fault> drawFaults(Dice dice) {

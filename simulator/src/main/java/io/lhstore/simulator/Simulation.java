@@ -29,11 +29,6 @@ public final class Simulation {
     /** How long a healed cluster may take over each thing that is demanded of it. */
     static final long PATIENCE = 60 * SECOND;
 
-    private static final double OBSERVED_SHARE = 0.3;
-
-    /** The large scenario is about the file, and takes long enough. */
-    private static final int MOST_OBSERVED_NODES = 50;
-
     /** Two runs of a seed have the same digest. */
     public record Result(long seed, @Nullable Throwable failure, long digest, Map<String, Long> counts) {}
 
@@ -96,9 +91,7 @@ public final class Simulation {
         cluster.wires.tap((from, to, frame) -> watchImpairments(frame));
         workload.start();
         Optional<Observing> observing =
-                dice.chance(OBSERVED_SHARE) && scenario.nodes().size() < MOST_OBSERVED_NODES
-                        ? Optional.of(new Observing(cluster, scenario))
-                        : Optional.empty();
+                scenario.observed() ? Optional.of(new Observing(cluster, scenario)) : Optional.empty();
         observing.ifPresent(Observing::start);
         nemesis.start();
         Operator operator = new Operator(cluster, scenario);
