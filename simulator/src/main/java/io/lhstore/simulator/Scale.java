@@ -105,7 +105,7 @@ final class Scale {
         out.accept("idle: %d frames a second from each node"
                 .formatted(nodeFrames / cluster.hosts().size()));
         crawl("all wake at peak", PEAK_PER_NODE, SECOND);
-        // Secondary commits linger for up to a second, so only now do as many go out as are left for later.
+        // Secondary commits linger for up to a second, so only now do as many go out as are left for later, or more.
         crawl("peak", PEAK_PER_NODE, SECOND / 2);
         popularShare = 0.03;
         crawl("peak, with a row that 3% read", PEAK_PER_NODE, SECOND / 4);
@@ -202,6 +202,10 @@ final class Scale {
         world.run(duration);
         long framesOfClients = clientFrames;
         long framesOfNodes = nodeFrames;
+        // Where control nodes share machines, a storage node may vote for the oracle, and has all its rounds to answer.
+        cluster.layout
+                .replicas(Groups.ORACLE)
+                .forEach(id -> framesByNode.remove(cluster.host(id).port()));
         LongSummaryStatistics byNode =
                 framesByNode.values().stream().mapToLong(Long::longValue).summaryStatistics();
         awaitWorkers();
