@@ -23,6 +23,10 @@ public final class TablePages {
         if (page.getPage() == 0 && page.getNextPage() == 0) {
             return page;
         }
+        if (begun != null && Generations.isReplaced(begun.getVersion(), page.getVersion())) {
+            // The control group was rebuilt, so the rest of that table will never come.
+            begun = null;
+        }
         if (page.getPage() == 0 && (begun == null || !isOfSameTable(begun, page))) {
             begun = page.toBuilder();
         } else if (begun != null
