@@ -161,11 +161,9 @@ final class BackupJob {
      */
     private void hold(Snapshot snapshot) {
         try {
-            if (held || store.admin().copying().layout().featureLevel() > 1) {
-                store.admin().holds().create(holdName(snapshot), snapshot, HOLD);
-                held = true;
-                renewedAt = System.nanoTime();
-            }
+            store.admin().holds().create(holdName(snapshot), snapshot, HOLD);
+            held = true;
+            renewedAt = System.nanoTime();
         } catch (RefusedException | UnavailableException e) {
             // As above.
         }

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.cli.text.Cell;
 import io.lhstore.cli.text.JsonLinesReader;
 import io.lhstore.client.Key;
+import io.lhstore.client.Observers;
+import io.lhstore.client.Snapshot;
+import io.lhstore.client.Store;
 import io.lhstore.server.LocalCluster;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -18,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -63,6 +67,24 @@ class SavedStoreTest {
             Cli cli = new Cli(folder, cluster.addresses());
             cli.run("restore", "backup").ok();
             assertHasEveryKey(cli);
+        }
+    }
+
+    @Test
+    void aSavedBackupOfFormat2BringsItsObserversAndWhatWasPending() throws IOException {
+        extract(Path.of("src/test/saved-backups/format-2.zip"), "backup");
+        try (LocalCluster cluster = LocalCluster.at(folder.resolve("cluster"))
+                        .up(LocalCluster.Options.forTests().nodes(1).replicas(1));
+                Store store = cluster.builder().connect()) {
+            store.admin().backups().restore("file://" + folder.resolve("backup"));
+            assertHasEveryKey(new Cli(folder, cluster.addresses()));
+            assertThat(store.observers().definitions())
+                    .map(Observers.Definition::name)
+                    .containsExactly("links", "score");
+            try (Snapshot snapshot = store.snapshot()) {
+                assertThat(store.observers().pending(snapshot))
+                        .containsExactly(new Observers.Notification("score", Key.of("a")));
+            }
         }
     }
 

@@ -10,6 +10,7 @@ import io.lhstore.protocol.wire.Request;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Named timestamps that stay readable for a time, with no process alive. Nothing that was overwritten since the oldest
@@ -81,6 +82,10 @@ public final class Holds {
     }
 
     private List<Hold> order(HoldOrder.Builder order) {
+        // A node of an earlier release would take the order for another.
+        if (driver.await(engine -> CompletableFuture.completedFuture(engine.featureLevel())) < 2) {
+            new Copying(driver, cluster).upgradedLayout();
+        }
         Request.Builder request =
                 Request.newBuilder().setAdmin(AdminRequest.newBuilder().setHold(order));
         return Driver.join(cluster.ask(null, request)).getHoldsList().stream()
