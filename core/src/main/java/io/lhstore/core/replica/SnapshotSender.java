@@ -180,7 +180,14 @@ final class SnapshotSender {
         }
 
         private void proceed() {
-            if (ended || reading || unacknowledged != null || allowance < 0) {
+            if (ended || reading || unacknowledged != null) {
+                return;
+            }
+            if (allowance < 0) {
+                // A receiver gives up on a silent sender, so a long wait for the allowance is bridged by empty parts.
+                if (context.now() - sentAt > resendMillis) {
+                    send(SnapshotPart.newBuilder());
+                }
                 return;
             }
             Rows.Export rows = export;
