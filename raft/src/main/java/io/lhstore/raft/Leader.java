@@ -149,10 +149,10 @@ public final class Leader {
         followers.stream().filter(this::isSilent).forEach(follower -> follower.needsAfter = -1);
     }
 
-    /** Makes that voter campaign as soon as it has the whole log. The caller proposes nothing meanwhile. */
-    public void handOver(int node) {
+    /** Makes that voter campaign once it has the whole log, if that is within so long. The caller proposes nothing meanwhile. */
+    public void handOver(int node, long patienceMillis) {
         successor = progress(node);
-        handOverDeadline = host.now() + raft.tuning().electionMillis() / 2;
+        handOverDeadline = host.now() + patienceMillis;
         sendToAll();
         finishHandOver();
     }

@@ -226,7 +226,7 @@ final class RaftSimulation {
         int successor = voters.get(random.nextInt(voters.size()));
         if (successor != replica.id) {
             count("hand-overs");
-            leader.handOver(successor);
+            leader.handOver(successor, SimulatedReplica.TUNING.electionMillis() / 2);
         }
     }
 

@@ -128,6 +128,18 @@ class SlowNodesTest extends Script {
     }
 
     @Test
+    void aHandOverWaitsForTheRoundTripOfAVerySlowNode() {
+        startLoad(5);
+        Host slow = leader(0);
+        IntStream.range(0, 30).forEach(i -> work(client(), keyIn(0, BUCKETS, "busy" + i + "-"), 0));
+        Runnable cure = limps.delay(slow, 480 * MILLI, 1);
+        seconds(5);
+
+        assertThat(slow.inspect().getLeadsList()).isEmpty();
+        cure.run();
+    }
+
+    @Test
     void onePauseIsNotSlowness() {
         startLoad(5);
         Runnable resume = leader(0).pause();

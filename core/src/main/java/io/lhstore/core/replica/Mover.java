@@ -122,8 +122,9 @@ final class Mover {
                 .filter(node -> context.fitness.isFit(node) && leader.isHealthy(node))
                 .filter(node -> leaving || (wanted(placement).contains(node) && !isStrained(node)))
                 .min(Comparator.comparing(this::isStrained).thenComparing(node -> node != leader.heir()));
-        if (successor.isPresent() && (leaving ? !leader.isHandingOver() : isRested(replica))) {
-            transfer(replica, leader, successor.get());
+        if (successor.isPresent() && !leader.isHandingOver()) {
+            // A slow node's round trips are long, and if it gave up and served again, the next try would be no easier.
+            transfer(replica, leader, successor.get(), leaving ? electionMillis() / 2 : 3 * electionMillis());
         }
         return successor.isPresent();
     }
@@ -224,18 +225,22 @@ final class Mover {
             // Else a successor with an older table would hand the group straight back.
             reconfigure(replica, leader, placement, configuration.getVotersList(), List.of());
         } else if (!awaitsViewBarrier(placement) && isRested(replica)) {
-            transfer(replica, leader, successor);
+            transfer(replica, leader, successor, electionMillis() / 2);
         }
     }
 
-    private void transfer(Replica replica, Leader leader, int successor) {
+    private long electionMillis() {
+        return context.settings.get(Setting.ELECTION_MILLIS);
+    }
+
+    private void transfer(Replica replica, Leader leader, int successor, long patienceMillis) {
         if (handOversInTick++ < HAND_OVERS_PER_TICK) {
-            nextHandOver.put(replica.group(), context.now() + 3 * context.settings.get(Setting.ELECTION_MILLIS));
+            nextHandOver.put(replica.group(), context.now() + 3 * electionMillis());
             nextBusyHandOver.put(successor, context.now() + context.settings.get(Setting.HEARTBEAT_MILLIS));
             context.count(Counter.LEADER_TRANSFERS);
             replica.note(Kind.HAND_OVERS, () -> "handing over to node " + successor);
             replica.pause();
-            leader.handOver(successor);
+            leader.handOver(successor, patienceMillis);
         }
     }
 
