@@ -48,7 +48,7 @@ final class RocksRows implements Rows, AutoCloseable {
     private static final String INDEX = "rows";
     private static final String VALUES = "values";
 
-    private static final Duration LONGEST_DRAIN = Duration.ofSeconds(60);
+    private static final Duration LONGEST_WRITE = Duration.ofSeconds(60);
 
     private final Disk disk;
     private final Database database;
@@ -233,7 +233,9 @@ final class RocksRows implements Rows, AutoCloseable {
         if (disk.isFull()) {
             return "the disk is full";
         }
-        return staging.drainAge().compareTo(LONGEST_DRAIN) > 0 ? "RocksDB has taken no write for a minute" : null;
+        boolean isLate = staging.drainAge().compareTo(LONGEST_WRITE) > 0
+                || database.flushAge().compareTo(LONGEST_WRITE) > 0;
+        return isLate ? "RocksDB has not finished a write for a minute" : null;
     }
 
     Map<String, Long> metrics() {

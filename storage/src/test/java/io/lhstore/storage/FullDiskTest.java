@@ -9,18 +9,23 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Encoding;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.SaveCheckpoint;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.storage.os.Disk;
+import io.lhstore.storage.os.FaultyDisk;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -118,6 +123,36 @@ class FullDiskTest {
         open = folder.reopen(path);
         check(11, 10, bytes);
         check(21, 20, bytes);
+    }
+
+    @Test
+    void flushesGoOnWhereACompactionWouldNotFit() throws Exception {
+        Random random = new Random(1);
+        IntConsumer writeSome = count -> {
+            for (int i = 0; i < count; i++) {
+                byte[] noise = new byte[600];
+                random.nextBytes(noise);
+                ByteString key = key("row" + random.nextLong(), "");
+                open.rows().write(0, List.of(new Version(key, 9, 10, ByteString.copyFrom(noise))));
+            }
+            open.rows().flush();
+        };
+        writeSome.accept(20_000);
+        Thread.sleep(2000);
+        fillDisk();
+        FaultyDisk.truncate(filler, Files.size(filler) - (16 << 20));
+        CompletableFuture.runAsync(() -> {
+                    for (int round = 0; round < 11; round++) {
+                        writeSome.accept(1500);
+                        LockSupport.parkNanos(SECONDS.toNanos(1) / 2);
+                    }
+                })
+                .get(30, SECONDS);
+        assertThat(open.metrics().get("rows_compaction_pending_bytes")).isPositive();
+        Files.delete(filler);
+        while (open.metrics().get("rows_compaction_pending_bytes") > 0) {
+            Thread.sleep(100);
+        }
     }
 
     /** Here the writes fit in memory, so that only the flush meets the full disk. */

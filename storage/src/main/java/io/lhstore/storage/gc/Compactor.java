@@ -50,7 +50,7 @@ public final class Compactor implements AutoCloseable {
         this.dead = dead;
     }
 
-    public void consider(long floor) throws RocksDBException {
+    public void consider(long floor) {
         if (round.isDone() && Staging.join(round) - System.nanoTime() <= 0) {
             List<Range> due = dead.takeBelow(floor);
             if (!due.isEmpty()) {
@@ -58,7 +58,7 @@ public final class Compactor implements AutoCloseable {
                 round = CompletableFuture.supplyAsync(() -> compact(due, floor), thread);
             }
         }
-        database.pace(!round.isDone());
+        database.setReclaiming(!round.isDone());
     }
 
     private long compact(List<Range> ranges, long floor) {

@@ -6,14 +6,21 @@ import io.lhstore.core.io.DamagedException;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.os.Disk;
+import io.lhstore.storage.os.ThreadPriority;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.StampedLock;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -26,6 +33,8 @@ import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An open RocksDB: its column families, its errors, and a guard against using its native memory after closing. */
 public final class Database {
@@ -36,6 +45,9 @@ public final class Database {
     public interface Action {
         void run() throws RocksDBException;
     }
+
+    private static final Logger LOG = LoggerFactory.getLogger(Database.class);
+    private static final long PACE_MILLIS = 200;
 
     public final RocksDB rocks;
     public final Tuning tuning;
@@ -54,8 +66,15 @@ public final class Database {
     private final WriteOptions unlogged;
     private final BlockSizes blockSizes;
     private final StampedLock guard = new StampedLock();
+    private final ScheduledExecutorService pacer =
+            Executors.newSingleThreadScheduledExecutor(ThreadPriority.ORDINARY.threads("rows-pace"));
+
+    /** When each flush in progress began. */
+    private final Queue<Long> flushNanos = new ConcurrentLinkedQueue<>();
+
     private boolean closed;
 
+    @SuppressWarnings("FutureReturnValueIgnored") // Pacing goes on until the closing, and does not fail.
     public Database(Path folder, long memoryBytes, Disk disk, boolean create) throws IOException {
         NativeLibrary.load(folder.resolveSibling("unpacked"));
         this.folder = folder;
@@ -93,8 +112,10 @@ public final class Database {
         try {
             run(() -> {
                 whenThereIsRoom(blockSizes::review);
+                pace();
                 whenThereIsRoom(() -> rocks.enableAutoCompaction(families));
             });
+            pacer.scheduleWithFixedDelay(() -> ifOpen(this::pace), PACE_MILLIS, PACE_MILLIS, TimeUnit.MILLISECONDS);
         } catch (RuntimeException e) {
             close(() -> {});
             throw e;
@@ -136,21 +157,32 @@ public final class Database {
 
     public void write(WriteBatch batch, int longestKey) throws RocksDBException {
         tuning.compactionRate.tookIn(batch.getDataSize());
-        adjustRate();
+        pace();
         if (BlockSizes.isLong(longestKey)) {
             whenThereIsRoom(blockSizes::review);
         }
         whenThereIsRoom(() -> rocks.write(unlogged, batch));
     }
 
-    /** To be called often, with whether a range is being compacted to give its space back. */
-    public void pace(boolean reclaiming) throws RocksDBException {
+    /** Whether a range is being compacted to give its space back. */
+    public void setReclaiming(boolean reclaiming) {
         tuning.compactionRate.setReclaiming(reclaiming);
-        adjustRate();
     }
 
-    private void adjustRate() throws RocksDBException {
-        tuning.compactionRate.adjust(pendingBytes(), level0Tables());
+    /** It has a thread of its own, since every other may be waiting for a compaction that this would let go on. */
+    private void pace() {
+        try {
+            tuning.limitCompactionsTo(disk.freeBytes());
+            tuning.compactionRate.adjust(pendingBytes(), level0Tables());
+        } catch (RocksDBException | UncheckedIOException e) {
+            LOG.debug("Compactions keep their pace", e);
+        }
+    }
+
+    /** For how long the oldest flush in progress has run, or zero. */
+    public Duration flushAge() {
+        Long began = flushNanos.peek();
+        return began == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - began);
     }
 
     private long pendingBytes() throws RocksDBException {
@@ -171,6 +203,8 @@ public final class Database {
     }
 
     public void flush() throws RocksDBException {
+        Long began = System.nanoTime();
+        flushNanos.add(began);
         // Without the permission to stall, a flush waits for as long as compactions are behind.
         try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true);
                 WriteBatch nothing = new WriteBatch()) {
@@ -179,6 +213,8 @@ public final class Database {
                 rocks.write(unlogged, nothing);
                 rocks.flush(options, List.of(versions, notes, state));
             });
+        } finally {
+            flushNanos.remove(began);
         }
     }
 
@@ -231,6 +267,7 @@ public final class Database {
         try {
             if (!closed) {
                 closed = true;
+                pacer.shutdown();
                 release.run();
                 rocks.close();
                 unlogged.close();

@@ -61,6 +61,8 @@ public final class Tuning implements AutoCloseable {
     /** Bounds a compaction below level 0, and so its temporary space. */
     private static final int TABLES_PER_COMPACTION = 16;
 
+    private static final long OUT_OF_REACH_BYTES = 1L << 50;
+
     private static final int FLUSHES = 1;
     private static final int COMPACTIONS = 3;
 
@@ -127,6 +129,16 @@ public final class Tuning implements AutoCloseable {
                 optimize_filters_for_hits=%b
                 """.formatted(LEVEL0_TABLES, firstLevelBytes, skipsLastFilters));
         small = family(stageBytes / 4, "max_bytes_for_level_base=" + 2L * stageBytes);
+    }
+
+    /**
+     * Holds back compactions that would not fit. One that runs out of space also stops all flushes, and with them all
+     * clean-up, until the whole of it would. RocksDB has only a limit that flushes must keep too, so that is set out of
+     * their reach, and compactions are told to stay as far below it.
+     */
+    void limitCompactionsTo(long freeBytes) {
+        files.setMaxAllowedSpaceUsage(files.getTotalSize() + freeBytes + OUT_OF_REACH_BYTES);
+        files.setCompactionBufferSize(OUT_OF_REACH_BYTES + 2L * stageBytes);
     }
 
     /** RocksDB can lower its threads' priority only all the way, but they inherit that of the one that starts them. */
