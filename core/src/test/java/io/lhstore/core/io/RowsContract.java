@@ -267,6 +267,17 @@ public abstract class RowsContract {
     }
 
     @Test
+    void deletedKeysHaveNoSize() {
+        List<Version> all = manyRows(2000, 10, "v".repeat(200));
+        write(all);
+        write(all.stream()
+                .map(version -> new Version(version.key(), version.commit() + 1, version.commit() + 2, null))
+                .toList());
+        rows.flush();
+        assertThat(rows.sizes(List.of(Range.ALL))[0]).isZero();
+    }
+
+    @Test
     void sizesFollowTheData() {
         List<Version> all = manyRows(2000, 10, "v".repeat(2000));
         write(all);

@@ -234,7 +234,7 @@ public final class MemoryRows implements Rows {
         for (int i = 0; i < sizes.length; i++) {
             for (KeyHistory history : within(ranges.get(i)).values()) {
                 Version newest = history.read(Long.MAX_VALUE);
-                sizes[i] += newest == null ? 0 : KeyHistory.bytes(newest);
+                sizes[i] += newest == null || newest.value() == null ? 0 : KeyHistory.bytes(newest);
             }
         }
         return sizes;
