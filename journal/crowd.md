@@ -46,7 +46,7 @@ single runs), nor five (20,296 against 23,001).
 | An answer waits 1.5 ms for the client's other answers | 23,515 at 363 µs and p99 34 ms, against 22,240 at 416 µs and 38 ms, switched. With 3 ms: 22,488 at 406 µs. | yes |
 | Three carriers for the generator's virtual threads, not 20 | A quarter of the wake-ups, and 21,612 against 23,001, single runs | no |
 
-Requests still allocate. No method of ours reached 4% of a loop, and the collector's threads were under 1% of a core.
+Requests still allocate. No method of ours reached 4% of a loop, and the collector's threads were under a tenth of a core.
 
 ## When to send
 
@@ -90,7 +90,7 @@ costs a frame, as the work would. So the client holds back, by a window on its c
 23,001 in a closed loop (with the first threshold, below).
 
 - The window counts calls and not transactions. Otherwise functions that fetch a page for a second would use it up, and a nested `transact` would wait for itself.
-- **The first threshold, 40 ms, was wrong.** On the 33 machines ordinary answers came about that late. Two stores of a hundred closed their windows, which relieved nobody, and starved until
+- **The first threshold, 40 ms, was wrong.** On the 33 machines ordinary answers came about that late. Stores in two generators of ten closed their windows, which relieved nobody, and starved until
   their calls timed out. At 100 ms none did, and the overload figures were as good.
 - The waiting calls are served in order, so after a long overload latency is back only when the backlog is gone. Failing them early would break callers that start more work than the
   cluster can do and wait for it.

@@ -1,5 +1,7 @@
 # Threads and sockets of a node
 
+This is about a few busy clients. [Thousands of thin ones](crowd.md) changed the answers on socket threads and on pacing.
+
 ## The problem
 
 The budget is 160 µs of CPU a commit, and a system call or a wake-up costs 3 to 15 µs. A transaction is about twenty hops

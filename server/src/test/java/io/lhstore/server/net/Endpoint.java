@@ -18,6 +18,9 @@ import java.util.concurrent.TimeUnit;
 final class Endpoint implements AutoCloseable {
     static final long BUFFER_BYTES = 16 << 20;
 
+    /** A request with this id is never answered. */
+    static final long IGNORED = 1L << 40;
+
     final BlockingQueue<Frame> received = new LinkedBlockingQueue<>();
     final Address address;
     private final NodeLoop loop = new NodeLoop();
@@ -49,6 +52,9 @@ final class Endpoint implements AutoCloseable {
     private void receive(Frame frame, long connection) {
         received.add(frame);
         for (Request request : frame.getRequestsList()) {
+            if (request.getId() == IGNORED) {
+                continue;
+            }
             Response.Builder echo = Response.newBuilder().setId(request.getId()).setValue(request.getKey());
             network.reply(connection, Frame.newBuilder().addResponses(echo).build());
         }

@@ -146,6 +146,18 @@ class NetworkTest {
     }
 
     @Test
+    void anAnswerThatNeverComesDoesNotHoldUpTheOthers() throws Exception {
+        try (Endpoint node = new Endpoint(null);
+                Caller client = new Caller(node.address).greet()) {
+            node.useSocketThreads(1);
+            for (int id = 1; id <= 10; id++) {
+                client.send(Caller.ping(Endpoint.IGNORED)).send(Caller.ping(id));
+                assertThat(client.receive().getResponses(0).getId()).isEqualTo(id);
+            }
+        }
+    }
+
+    @Test
     void unfinishedFramesTakeBoundedMemory() throws Exception {
         byte[] half = Arrays.copyOf(Caller.framed(MEGABYTE.toByteArray()), 1 << 19);
         List<Caller> callers = new ArrayList<>();

@@ -1,0 +1,44 @@
+package io.lhstore.server.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.server.loop.NodeLoop;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class SocketThreadsTest {
+    private final NodeLoop loop = new NodeLoop();
+
+    @AfterEach
+    void stop() {
+        loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    @Test
+    void aCrowdGetsAsFewThreadsAsKeepUpAndGivesThemBack() {
+        SocketThreads threads = onCores(16);
+        assertThat(settle(threads, 2000, 0.5, 0)).isZero();
+        assertThat(settle(threads, 2000, 0.9, 1.9)).isEqualTo(3);
+        assertThat(settle(threads, 2000, 0.4, 0.4)).isOne();
+        assertThat(settle(threads, 2000, 0.1, 0.1)).isZero();
+    }
+
+    @Test
+    void fewClientsAndSmallMachinesGetNone() {
+        assertThat(settle(onCores(16), 8, 1, 0)).isZero();
+        assertThat(settle(onCores(2), 2000, 1, 0)).isZero();
+        assertThat(settle(onCores(4), 2000, 1, 3)).isEqualTo(2);
+    }
+
+    private SocketThreads onCores(int cores) {
+        return new SocketThreads(loop, (frame, connection) -> {}, cores);
+    }
+
+    private static int settle(SocketThreads threads, int clients, double loopLoad, double threadLoad) {
+        for (int review = 0; review < 100; review++) {
+            threads.adjust(clients, loopLoad, threadLoad);
+        }
+        return threads.inUse();
+    }
+}
