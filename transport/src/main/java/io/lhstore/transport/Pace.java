@@ -20,6 +20,10 @@ final class Pace {
         windowStart = now;
     }
 
+    boolean isOn() {
+        return periodNanos > 0;
+    }
+
     /** The time to wait before the next turn. */
     long restAfterTurn(long start, long end) {
         busyNanos += end - start;

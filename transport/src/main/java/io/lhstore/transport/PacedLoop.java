@@ -29,6 +29,11 @@ public abstract class PacedLoop extends SingleThreadIoEventLoop {
         }
     }
 
+    /** From this loop's thread: whether a crowd keeps it busy. */
+    public final boolean isPaced() {
+        return pace.isOn() && servesCrowd();
+    }
+
     protected abstract boolean servesCrowd();
 
     /** Sends what the turn has gathered. */

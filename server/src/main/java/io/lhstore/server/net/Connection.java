@@ -101,11 +101,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
         SocketThread owner = thread;
         if (toPeer && queue.isFullForPeer()) {
             traffic.framesDropped++;
-        } else if (owner == null) {
-            send(frame);
-        } else {
+        } else if (owner != null) {
             queue.count(frame.getSerializedSize(), false);
             owner.reply(this, frame);
+        } else if (!toPeer && network.loop().isPaced()) {
+            queue.count(frame.getSerializedSize(), false);
+            network.gatherer().send(this, frame);
+        } else {
+            send(frame);
         }
     }
 

@@ -22,8 +22,6 @@ final class SocketThread extends PacedLoop {
     private static final int BACKLOG_BYTES = 2 << 20;
     /** The node's loop starts on this many while the rest are being read. */
     private static final int BATCH_FRAMES = 32;
-    /** Long enough for most of the answers to one frame. Twice as long saved no more. */
-    private static final int WAIT_MICROS = 1500;
     /** What a parsed frame takes beside its bytes. */
     private static final int FRAME_OVERHEAD_BYTES = 256;
 
@@ -36,6 +34,7 @@ final class SocketThread extends PacedLoop {
     private volatile long threadId;
 
     // This thread's.
+    private final AnswerGatherer gatherer = new AnswerGatherer(this);
     private List<Parcel> arrived = new ArrayList<>();
     private int arrivedBytes;
 
@@ -117,18 +116,9 @@ final class SocketThread extends PacedLoop {
         execute(() -> send(batch));
     }
 
-    /** A transaction needs all its answers before it can go on, so those that are ready first wait a moment. */
     private void send(List<Parcel> batch) {
         beginTurn();
-        List<Connection> waiting = new ArrayList<>();
-        for (Parcel parcel : batch) {
-            if (parcel.connection.sendCounted(parcel.frame, true)) {
-                waiting.add(parcel.connection);
-            }
-        }
-        if (!waiting.isEmpty()) {
-            Future<?> unused =
-                    schedule(() -> waiting.forEach(Connection::stopWaiting), WAIT_MICROS, TimeUnit.MICROSECONDS);
-        }
+        batch.forEach(parcel -> gatherer.send(parcel.connection, parcel.frame));
+        gatherer.limitWaits();
     }
 }
