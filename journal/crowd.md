@@ -46,6 +46,11 @@ single runs), nor five (20,296 against 23,001).
 | An answer waits 1.5 ms for the client's other answers | 23,515 at 363 µs and p99 34 ms, against 22,240 at 416 µs and 38 ms, switched. With 3 ms: 22,488 at 406 µs. | yes |
 | Three carriers for the generator's virtual threads, not 20 | A quarter of the wake-ups, and 21,612 against 23,001, single runs | no |
 
+A node with two cores has no socket threads. With one replica and 2,000 stores it did 0.78 to 0.86 times the released version's rate in four pairs of runs, with 37% of its loop in writes
+to clients. Once a busy loop gathered answers too, five pairs gave 0.79 to 1.23, with a median of 0.89. That is within the noise of both no change and the earlier loss.
+
+TLS, with the JDK's provider, on 4 cores: 3,558, 3,604 and 5,387 a second against 5,465, 5,290 and 5,536 without, each pair on one machine. That is 2 to 58% more CPU for a commit.
+
 Requests still allocate. No method of ours reached 4% of a loop, and the collector's threads were under a tenth of a core.
 
 ## When to send
@@ -95,8 +100,14 @@ costs a frame, as the work would. So the client holds back, by a window on its c
 - The waiting calls are served in order, so after a long overload latency is back only when the backlog is gone. Failing them early would break callers that start more work than the
   cluster can do and wait for it.
 
+## What got slower
+
+From two stores on 4 saturated cores, pairs of runs on one machine gave 9,989, 9,397 and 10,895 a second against the released version's 11,896, 11,822 and 11,205, and a fourth pair, with a host that took
+two cores, 4,434 against 8,345. The loops used as much CPU as before. The value cleaner's passes took 0.3 to 0.6 cores and not 0.1, and the compilers, 40 s after the load, 0.3 and not 0.1.
+
 ## Many nodes on one machine
 
 Ten nodes with 1,024 buckets on 8 cores, at 750 a second, 15 s after the load, had a p99 of 81 to 1,237 ms on four machines, with 1.2 to 1.7 cores compiling. With only the quick compiler it was
 29 to 49 ms, so a local cluster with more nodes than cores now runs that way. Raising the optimizer's thresholds was worse (196 and 279 ms), since code stays longer in its slow, profiled form. The AOT cache was not
-tried: in JDK 25 it holds classes and profiles, but no compiled code.
+tried: in JDK 25 it holds classes and profiles, but no compiled code. Forty nodes with 4,096 buckets on 32 cores, which the generator shared, then carried 3,000 a second from 200 stores with a p50 of 55 ms and a p99 of 127.
+Their loops took 14.5 cores, in 77,000 wake-ups a second, and the generator's network threads waited for a core eight times as long as they ran.
