@@ -245,6 +245,17 @@ class RocksRowsTest extends RowsContract {
         assertThat(drain(restart().export(Range.ALL)).size()).isCloseTo(count * 3 / 4, withinPercentage(2));
     }
 
+    @Test
+    void spaceComesBackAfterAMoveOfOneHugeRow() throws InterruptedException {
+        ByteString value = noise(new Random(1), 100_000);
+        for (int i = 0; i < 2500; i++) {
+            write(new Version(key("row", "column" + i), 9, 10, value));
+            rows.sizes(List.of());
+        }
+        write(new Clear(Range.ALL));
+        collectUntil(1 << 30, () -> metric("rows_value_file_bytes") < 2 << 20);
+    }
+
     private static ByteString noise(Random random, int bytes) {
         byte[] noise = new byte[bytes];
         random.nextBytes(noise);

@@ -71,7 +71,12 @@ public final class Census {
         return fileBytes;
     }
 
-    Queue<Candidate> ranking() {
+    /** Makes the next refresh count again. */
+synchronized void expire() {
+dueAt = 0;
+}
+
+Queue<Candidate> ranking() {
         return ranking;
     }
 }

@@ -59,6 +59,9 @@ public final class ValueCleaner {
 
     private @Nullable Evacuation running;
 
+/** Whether its range may have more files. */
+private boolean isPartial;
+
     public ValueCleaner(
             Database database,
             ValueLog values,
@@ -91,8 +94,10 @@ public final class ValueCleaner {
                     return;
                 }
                 budget = evacuation.advance(budget, disk.freeBytes() / 2);
-                running = evacuation.isDone() ? null : evacuation;
-                sample.forgetRemovedLargeBytes(evacuation.isDone() ? evacuation.garbageBytes() : 0);
+                running = evacuation;
+                if (evacuation.isDone()) {
+                    finish(evacuation);
+                }
             }
         } catch (IOException e) {
             throw values.failure(e);
@@ -132,6 +137,7 @@ public final class ValueCleaner {
             }
             ranking.remove();
             if (!oldest.isEmpty()) {
+isPartial = ValueFile.bytesOf(oldest) >= FILES_AT_ONCE * values.fileBytes();
                 return new Evacuation(database, values, reader, writer, oldest, bytesMoved);
             }
         }
@@ -139,13 +145,26 @@ public final class ValueCleaner {
     }
 
     /**
-     * Moves take space until the safe point passes them, and a snapshot may hold it for hours, so they slow down as
-     * retired files pile up. They may use half of the reserve, or writers would take all the space that they win back.
+     * Moves take space until the safe point passes them, and a snapshot may hold it for hours. So they pause before they
+     * would make the node refuse writes. Once it does, they may use half of the reserve, or writers would take all the
+     * space that they win back.
      */
     private boolean hasRoomToMove(long bytes) {
         long retired = retiredBytes();
         long free = disk.freeBytes();
-        return retired == 0 ? 2 * bytes <= free : bytes + retired / 4 <= (free + disk.spareBytes()) / 2;
+        long spare = disk.spareBytes();
+        if (retired == 0) {
+            return 2 * bytes <= free;
+        }
+        return spare > 0 ? bytes + retired / 4 <= spare : bytes <= (free + spare) / 2;
+    }
+
+    private void finish(Evacuation evacuation) {
+        running = null;
+        sample.forgetRemovedLargeBytes(evacuation.garbageBytes());
+        if (isPartial) {
+            census.expire();
+        }
     }
 
     private double leastRatioToClean() {
