@@ -210,7 +210,7 @@ final class RocksRows implements Rows, AutoCloseable {
             }
             floor = collector.raiseFloor(floor);
 
-            cleaner.clean(floor);
+            cleaner.clean(floor, writer.stamp());
             compactor.consider(floor);
 
             filter.buildSome();

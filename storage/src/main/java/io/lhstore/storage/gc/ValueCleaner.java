@@ -54,9 +54,7 @@ public final class ValueCleaner {
     private final Disk disk;
     private final LongAdder bytesMoved = new LongAdder();
 
-    /** The value log's bytes that were not moves, at the last call. */
-    private long lastIntake;
-
+    private final Intake intake = new Intake();
     private @Nullable Evacuation running;
 
 /** Whether its range may have more files. */
@@ -83,11 +81,13 @@ private boolean isPartial;
         return bytesMoved.sum();
     }
 
-    public void clean(long floor) throws RocksDBException {
+    /** Does a bounded amount of work. The stamp is the last change's. */
+public void clean(long floor, long stamp) throws RocksDBException {
         try {
             values.free(floor, disk.spareBytes());
             census.refresh();
-            long budget = budgetBytes();
+            intake.observe(values.bytesWritten() - bytesMoved(), stamp, floor);
+long budget = budgetBytes();
             while (budget > 0) {
                 Evacuation evacuation = running == null ? begin() : running;
                 if (evacuation == null) {
@@ -111,17 +111,10 @@ private boolean isPartial;
     private long budgetBytes() {
         long excess = Math.max(0, excessBytes());
         double haste = 1 + (double) HASTE * excess / Math.max(1, disk.spareBytes());
-        double bytes = haste * (MIN_BYTES_PER_CALL + PASSED_PER_WRITTEN * takeFreshBytes())
+        double bytes = haste * (MIN_BYTES_PER_CALL + PASSED_PER_WRITTEN * intake.freshBytes())
                 + (double) excess / CALLS_FOR_EXCESS
                 + Math.min(sample.removedLargeBytes(), RETURNED_BYTES_PER_CALL);
         return (long) Math.min(bytes, (double) MAX_BYTES_PER_CALL);
-    }
-
-    private long takeFreshBytes() {
-        long intake = values.bytesWritten() - bytesMoved();
-        long fresh = Math.max(0, intake - lastIntake);
-        lastIntake = intake;
-        return fresh;
     }
 
     private @Nullable Evacuation begin() {
@@ -192,7 +185,9 @@ isPartial = ValueFile.bytesOf(oldest) >= FILES_AT_ONCE * values.fileBytes();
         long garbage = garbageBytes();
         long compaction = Math.min(sample.tableBytes(), database.tuning.firstLevelBytes);
         long room = (disk.spareBytes() - compaction + retiredBytes() + garbage) / 2;
-        return garbage - Math.clamp(room, live / 8, live + Math.min(live, SMALL_STORE_BYTES)) - SLACK_BYTES;
+        // Cleaning sooner than the floor lets go would free nothing, and a survey has to pass all that history.
+long most = live + Math.min(live, SMALL_STORE_BYTES) + intake.bytesAboveFloor();
+return garbage - Math.clamp(room, live / 8, most) - SLACK_BYTES;
     }
 
     /** A shard's files as a rule, and only a few of those of a huge row or of format 1. */

@@ -126,6 +126,7 @@ public final class Tuning implements AutoCloseable {
                 max_bytes_for_level_base=%d
                 max_bytes_for_level_multiplier=8
                 num_levels=16
+                max_sequential_skip_in_iterations=64
                 optimize_filters_for_hits=%b
                 """.formatted(LEVEL0_TABLES, firstLevelBytes, skipsLastFilters));
         small = family(stageBytes / 4, "max_bytes_for_level_base=" + 2L * stageBytes);

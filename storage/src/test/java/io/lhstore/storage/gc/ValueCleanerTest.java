@@ -58,7 +58,7 @@ class ValueCleanerTest {
             // The write stops with its value in the file, while the cache still says that the key is absent.
             synchronized (cache) {
                 writing = startUntilBlocked(() -> database.run(() -> writer.write(1, List.of(version))));
-                cleaning = startUntilBlocked(() -> database.run(() -> cleaner.clean(0)));
+                cleaning = startUntilBlocked(() -> database.run(() -> cleaner.clean(1, 0)));
             }
             writing.join();
             cleaning.join();
