@@ -264,14 +264,14 @@ class DataFolderTest {
         Rows rows = folder.reopen(path).rows();
         for (int i = 1; i <= 400; i++) {
             rows.write(i, List.of(version(key("row", ""), 10L * i, "v".repeat(10_000))));
-}
-rows.write(400, List.of(new SaveCheckpoint(Encoding.of(new byte[0]))));
-rows.flush();
-// After a restart the cleaner no longer knows that the garbage is recent.
-rows = folder.reopen(path).rows();
-for (int call = 0; call < 10; call++) {
- rows.collect(5);
-}
+        }
+        rows.write(400, List.of(new SaveCheckpoint(Encoding.of(new byte[0]))));
+        rows.flush();
+        // After a restart the cleaner no longer knows that the garbage is recent.
+        rows = folder.reopen(path).rows();
+        for (int call = 0; call < 10; call++) {
+            rows.collect(5);
+        }
         rows.flush();
         return files("1\\.values").getFirst();
     }

@@ -72,11 +72,11 @@ public final class Census {
     }
 
     /** Makes the next refresh count again. */
-synchronized void expire() {
-dueAt = 0;
-}
+    synchronized void expire() {
+        dueAt = 0;
+    }
 
-Queue<Candidate> ranking() {
+    Queue<Candidate> ranking() {
         return ranking;
     }
 }

@@ -57,8 +57,8 @@ public final class ValueCleaner {
     private final Intake intake = new Intake();
     private @Nullable Evacuation running;
 
-/** Whether its range may have more files. */
-private boolean isPartial;
+    /** Whether its range may have more files. */
+    private boolean isPartial;
 
     public ValueCleaner(
             Database database,
@@ -82,12 +82,12 @@ private boolean isPartial;
     }
 
     /** Does a bounded amount of work. The stamp is the last change's. */
-public void clean(long floor, long stamp) throws RocksDBException {
+    public void clean(long floor, long stamp) throws RocksDBException {
         try {
             values.free(floor, disk.spareBytes());
             census.refresh();
             intake.observe(values.bytesWritten() - bytesMoved(), stamp, floor);
-long budget = budgetBytes();
+            long budget = budgetBytes();
             while (budget > 0) {
                 Evacuation evacuation = running == null ? begin() : running;
                 if (evacuation == null) {
@@ -130,7 +130,7 @@ long budget = budgetBytes();
             }
             ranking.remove();
             if (!oldest.isEmpty()) {
-isPartial = ValueFile.bytesOf(oldest) >= FILES_AT_ONCE * values.fileBytes();
+                isPartial = ValueFile.bytesOf(oldest) >= FILES_AT_ONCE * values.fileBytes();
                 return new Evacuation(database, values, reader, writer, oldest, bytesMoved);
             }
         }
@@ -186,8 +186,8 @@ isPartial = ValueFile.bytesOf(oldest) >= FILES_AT_ONCE * values.fileBytes();
         long compaction = Math.min(sample.tableBytes(), database.tuning.firstLevelBytes);
         long room = (disk.spareBytes() - compaction + retiredBytes() + garbage) / 2;
         // Cleaning sooner than the floor lets go would free nothing, and a survey has to pass all that history.
-long most = live + Math.min(live, SMALL_STORE_BYTES) + intake.bytesAboveFloor();
-return garbage - Math.clamp(room, live / 8, most) - SLACK_BYTES;
+        long most = live + Math.min(live, SMALL_STORE_BYTES) + intake.bytesAboveFloor();
+        return garbage - Math.clamp(room, live / 8, most) - SLACK_BYTES;
     }
 
     /** A shard's files as a rule, and only a few of those of a huge row or of format 1. */
