@@ -130,7 +130,7 @@ whenever a merge takes or returns space.
 
 **With 512 MiB a node, the sweep's first version did not hold the rate** on the slow machine: 2,693 a second, just after a
 restart and during a full merge. Such a node has 32 MiB for storage, and one of 640 MiB has 160, so the run in
-[docs/large-data.md](../docs/large-data.md) divides the same 2 GiB that way. The final code was not tried at 512 MiB.
+[release-0.1/large-data.md](release-0.1/large-data.md) divides the same 2 GiB that way. The final code was not tried at 512 MiB.
 
 A collapse fed itself. Once transactions were seconds old, the small node's 65,536 slots of recent writes sent three conflict
 checks a commit to the disk. Every node now has 262,144. Giving a small node's key filter more memory, and keeping large

@@ -1,6 +1,6 @@
 # The layout of versions: stamps, a stage, and a value log
 
-This is the layout as first built. [storage-cost.md](storage-cost.md) has what changed in the stage, the cache and the cleaner.
+This is the layout as first built. [storage-cost.md](storage-cost.md) has what changed in the stage, the cache and the cleaner. [storage-at-size.md](storage-at-size.md) has today's compaction and cleaner.
 
 ## The problem
 
