@@ -153,8 +153,6 @@ class BadDiskTest extends Script {
             long began = world.now();
             await(write(someone, "value " + i, everyBucket));
             assertThat(world.now() - began).isLessThan(SECOND / 10);
-            // Simulated frames overtake each other, and the next prewrites must not pass these secondary commits.
-            world.run(SECOND / 1000);
         }
     }
 
