@@ -205,7 +205,7 @@ final class Reporter {
         for (Replica replica : replicas.all()) {
             report.setBytes(report.getBytes() + replica.bytes());
             Machine machine = replica.machine();
-            if (replica.service() == null || machine == null) {
+            if (!speaksFor(replica) || machine == null) {
                 told.remove(replica.group());
                 continue;
             }
@@ -219,6 +219,15 @@ final class Reporter {
             }
         }
         return report.build();
+    }
+
+    /**
+     * A new bucket's leader speaks even before it can commit. It may be waiting for a node that still holds the parent,
+     * and which learns that it has left the parent only once the table has the split.
+     */
+    private boolean speaksFor(Replica replica) {
+        return replica.service() != null
+                || (replica.raft().leading() != null && context.layout.placement(replica.group()) == null);
     }
 
     private static GroupFact fact(Replica replica, Machine machine) {
