@@ -69,3 +69,26 @@ Slots made folds of one queue run side by side, on the same hubs. One pass over 
 The three changes were not measured apart.
 
 I expected the servers to be the limit. On real pages it is the worker: parsing 335 MB of HTML is most of its time, and resolving URLs cost as much as parsing until repeated links were skipped.
+
+## Against the targets
+
+Three nodes on 12 cores and the client on 20 more of a quiet 32-core EPYC, three runs each.
+
+| target | result |
+|---|---|
+| 20 times the first example's 193 to 219 pages a second | Missed: 1,059 to 1,136 on a new cluster, and 1,463 to 1,645 on a warm one. Each pass is a new JVM that lasts 7 to 11 s and takes 65 s of CPU. The warm passes also held a scan of the earlier passes' pages, which has since been narrowed and not timed again. |
+| Growing with the workers until the servers are busy | Not shown: 1,052 to 1,159 with 16 runs at once, and no more with 256 than with 64. The one worker process was the limit. `bench index`, which parses nothing, does about 3,100 to 4,000. |
+| 1,000 pages a second for each server core | Missed: 420 to 490 for each second of server CPU. A page is about 44 locks, each on three replicas. |
+| p99 under 100 ms from a commit to its observer's commit, at half of the peak | 28 to 38 ms, the page's own commit included |
+| `crawl` within 2% with no observer | 38,700 to 43,800 a second, against 39,400 to 42,700 just before; the medians differ by +0.9% |
+
+Untried: workers that are already warm, in several processes; and a trigger that rides on a write of the same row, which would save one lock in three of a combiner's queue.
+
+## What many seeds found
+
+About one run in 8,000 failed.
+
+- Two never became idle, because of an older fault that the many small buckets exposed. A node offers a few snapshots at a time, in the same order at every heartbeat. Offers for children are refused
+  until the parent's has arrived, and they took every slot. Groups now queue for the slots.
+- One was the check's own mistake. A run had read a secondary's decided value from a leader that then lost that entry, so the lock was committed again after the run, and notified. That is two
+  runs for two writes. The check now goes by the order in which the bucket applied them.
