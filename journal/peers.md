@@ -77,3 +77,18 @@ transaction whose failure branch returns the new values, so that a retry is one 
 Keeping all three systems loaded between rounds would save the loading time, but by our estimate needs over 50 GB at a
 million pages, and lets one system's checkpoints and compactions run in another's turn. So each turn starts, loads,
 waits until its servers are quiet, syncs the disk, measures, audits and deletes.
+
+## PgBouncer, for 2,000 clients
+
+PostgreSQL can't give 2,000 clients a backend each, so each gets a connection to PgBouncer, which shares 96 backends out by
+transaction. PgBouncer has one thread, so three of them share a port, on the servers' cores. Debian 12 has version 1.18, which can't pool
+named statements, and conda-forge has none. The call is therefore parsed each time, though the stored function's plans stay cached.
+A newer PgBouncer would do a little better; the direct pool is its ceiling.
+
+| `crawl`, 12 cores, 2,000 clients, trials of 10 s, in turns | a second within 50 ms | CPU a commit, µs | one at a time, ms |
+|---|---|---|---|
+| PgBouncer | 11,037, 9,131, 9,556 | 557 to 675 | 1.5 to 2.5 |
+| lhstore 0.1.0, five nodes | 6,254, 6,368, 5,965 | 771 to 803 | 3.3 to 4.0 |
+
+So in the user's shape the first release was slower than the peer that it beat threefold from two clients. Its search takes coarse steps
+at that point, so its true limit lies between those figures and about 8,000.
