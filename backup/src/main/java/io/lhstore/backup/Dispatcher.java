@@ -1,5 +1,7 @@
 package io.lhstore.backup;
 
+import io.lhstore.client.CommitUnknownException;
+import io.lhstore.client.ConflictException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Copying.SilentNodeException;
 import io.lhstore.protocol.wire.Errand;
@@ -112,7 +114,7 @@ final class Dispatcher {
     private void beatSafely(Consumer<Map<Integer, Result>> beat) {
         try {
             beat.accept(results);
-        } catch (UnavailableException e) {
+        } catch (UnavailableException | ConflictException | CommitUnknownException e) {
             // The next beat makes up for it.
         } catch (RuntimeException e) {
             fail(e, true);

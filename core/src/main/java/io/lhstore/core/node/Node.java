@@ -144,6 +144,7 @@ public final class Node {
             replicas.tick();
             oracleWatch.tick();
             router.tick();
+            bucketServices.tick();
             dispatcher.tick();
             reporter.tick();
             upkeep.tick();

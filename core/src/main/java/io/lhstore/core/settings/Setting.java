@@ -33,6 +33,8 @@ public enum Setting {
     /** The size of a log entry, an append, a part of a snapshot or a page, unless one value is larger. */
     BATCH_BYTES(1 << 20),
     SNAPSHOT_BYTES_PER_SECOND(64L << 20),
+    /** The share of the time in which wide scans, backups and restores may use the disk while transactions run. */
+    BULK_PERCENT(20),
     /** Snapshots that a node sends at once. It receives twice as many. */
     SNAPSHOTS_AT_ONCE(4),
     /** Beyond this many requests in progress, reads are refused; beyond half as many again, prewrites too. */

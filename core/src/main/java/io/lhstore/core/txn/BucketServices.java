@@ -29,6 +29,10 @@ public final class BucketServices {
         bulk = new BulkQueue(context);
     }
 
+    public void tick() {
+        bulk.tick();
+    }
+
     public Service open(Bucket bucket, Tenure tenure) {
         return new BucketService(bucket, tenure, this);
     }

@@ -12,7 +12,8 @@ import java.util.function.Function;
 
 /**
  * The disk work of wide scans and loads, for the whole node. However many ask, it takes only some of the threads that
- * flushes and clean-up need too, and only one while transactions run. That one always goes on, so nothing starves.
+ * flushes and clean-up need too, and while transactions run only one, for a share of the time. That share is its
+ * own, so nothing starves.
  */
 final class BulkQueue {
     private static final int IDLE_SLOTS = 2;
@@ -29,6 +30,9 @@ final class BulkQueue {
     private long windowStart;
     private long operationsBefore;
     private boolean yielding;
+
+    /** In hundredths of a tick: by how much the work is ahead of its share. */
+    private long ahead;
 
     BulkQueue(Context context) {
         this.context = context;
@@ -54,8 +58,15 @@ final class BulkQueue {
         startWaiting();
     }
 
+    /** The clock is too coarse to time a page, so each tick samples whether one is being worked on. */
+    void tick() {
+        long share = Math.clamp(context.settings.get(Setting.BULK_PERCENT), 1, 100);
+        ahead = isYielding() ? Math.clamp(ahead + (running > 0 ? 100 : 0) - share, 0, 1000) : 0;
+        startWaiting();
+    }
+
     private void startWaiting() {
-        while (!waiting.isEmpty() && running < (isYielding() ? 1 : IDLE_SLOTS)) {
+        while (!waiting.isEmpty() && ahead == 0 && running < (isYielding() ? 1 : IDLE_SLOTS)) {
             Waiting next = waiting.remove();
             if (!next.call.isAnswered()) {
                 running++;
