@@ -1,4 +1,8 @@
-/** A node's data folder: the shared log in segment files, and the rows in RocksDB. */
+/**
+ * A node's data folder, and the rows put together from their parts. From the bottom up, the packages are {@code os};
+ * {@code log}, {@code spill} and {@code values}; {@code record}; {@code rocks}; {@code memory}; {@code rows}; and
+ * {@code gc}.
+ */
 @NullMarked
 package io.lhstore.storage;
 

@@ -53,7 +53,6 @@ public final class ValueCleaner {
     private final Census census;
     private final Disk disk;
     private final LongAdder bytesMoved = new LongAdder();
-
     private final Intake intake = new Intake();
     private @Nullable Evacuation running;
 
@@ -119,7 +118,6 @@ public final class ValueCleaner {
 
     private @Nullable Evacuation begin() {
         List<ValueFile> files = values.filesInUse();
-
         double worth = leastRatioToClean();
         Queue<Census.Candidate> ranking = census.ranking();
         for (Census.Candidate best; (best = ranking.peek()) != null && best.ratio() >= worth; ) {

@@ -237,11 +237,6 @@ public final class Database {
         }
     }
 
-    /** Old versions count too. */
-    public long estimateKeys() throws RocksDBException {
-        return rocks.getLongProperty("rocksdb.estimate-num-keys");
-    }
-
     public Map<String, Long> metrics() throws RocksDBException {
         Map<String, String> levels = rocks.getMapProperty(versions, "rocksdb.cfstats");
         long flushed = writtenBytes(levels, "L0");
