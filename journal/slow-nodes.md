@@ -72,7 +72,7 @@ The cause that `status` gives is a guess: of seven slow disks, four were called 
 late too.
 
 Without a fault, one node was set aside twice in that earlier run for a disk that really was the slowest, and one for 20 s at the
-start of each of two bulk loads, with cold code. No run was an hour long.
+start of each of two bulk loads, with cold code. Eight more minutes at 8,400 a second set none aside. No run was an hour long.
 
 ## Flapping and zones
 
