@@ -14,6 +14,11 @@ Hosts were shared, and two runs of one build differed by up to a half. So wherev
 VM, the generator on the other 20, 500,000 pages. "4 cores" is three nodes on half of an 8-core VM, 100,000 pages. All are closed loops
 unless a rate is given.
 
+## The result
+
+On 12 cores, 19,000 a second held for two minutes, with splits and clean-up running: p50 21 ms, p99 34, and no second's p99 over 46, on 8.4 cores. That is one run. An earlier one at 21,000,
+in which the host took three of the VM's cores, committed them all with a p99 of 236 ms.
+
 ## The roofline of a frame
 
 At 23,000 a second on 12 cores a commit cost the servers 392 µs: socket threads 208, loops 94, the log 17, and the rest storage, before
@@ -110,4 +115,5 @@ two cores, 4,434 against 8,345. The loops used as much CPU as before. The value 
 Ten nodes with 1,024 buckets on 8 cores, at 750 a second, 15 s after the load, had a p99 of 81 to 1,237 ms on four machines, with 1.2 to 1.7 cores compiling. With only the quick compiler it was
 29 to 49 ms, so a local cluster with more nodes than cores now runs that way. Raising the optimizer's thresholds was worse (196 and 279 ms), since code stays longer in its slow, profiled form. The AOT cache was not
 tried: in JDK 25 it holds classes and profiles, but no compiled code. Forty nodes with 4,096 buckets on 32 cores, which the generator shared, then carried 3,000 a second from 200 stores with a p50 of 55 ms and a p99 of 127.
-Their loops took 14.5 cores, in 77,000 wake-ups a second, and the generator's network threads waited for a core eight times as long as they ran.
+Their loops took 14.5 cores, in 77,000 wake-ups a second, and the generator's network threads waited for a core eight times as long as they ran. With four cores of its own for the generator, p50 was 24 ms and p99 171.
+We did not find what makes that tail.
