@@ -9,6 +9,9 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 /** What this node has lately seen of the others. All of it is a hint. */
 public final class Peers {
     private static final long MEMORY_MILLIS = 3000;
+
+    /** A dead node's last frames can arrive after the news of its death, and must not clear it of suspicion. */
+    private static final long LAST_WORDS_MILLIS = 50;
     /** How long a flag of a frame counts for, unless a later frame repeats it. */
     private static final long FLAG_MILLIS = 300;
 
@@ -35,7 +38,9 @@ public final class Peers {
             strainedUntil.put(node, now + FLAG_MILLIS);
         }
         heardAt.put(node, now);
-        suspectUntil.remove(node);
+        if (suspectUntil.get(node) - now <= MEMORY_MILLIS - LAST_WORDS_MILLIS) {
+            suspectUntil.remove(node);
+        }
         noteLocks(node, frame.getLockCutoff());
         if (frame.getLeaving()) {
             gone.add(node);
