@@ -1,0 +1,130 @@
+# Storage for a real server's share
+
+## The problem
+
+A server holds 200 GB, and the largest node of 0.1.0 had held 9. Several of its jobs took time or space in proportion to
+the whole node: universal compaction, the value cleaner's sweep of all keys, the walk over all tables at each drain, and
+the key filter's pass after a start. Nothing gave space back after a move, and a queue row's tombstones stayed.
+
+**Those jobs are now bounded, and a node of 32 GB ran for an hour on a disk 1.3 times its size. CPU beyond memory did not
+improve: three replicas hold 750 to 880 commits a second per core, against an aim of 2,000.** [Sizing](../docs/sizing.md) has the
+runs. All are single runs on virtual machines, and the largest shared its machine with other heavy work.
+
+## Leveled or universal
+
+The same code with only the compaction options changed: [storage-at-size-universal.patch](storage-at-size-universal.patch).
+
+| | leveled | universal | 0.1.0 |
+|---|--:|--:|--:|
+| `RowsBenchmark 4 900 4`, µs a commit in minutes 2 to 4, first run | 158 | 147 | 130 |
+| The same, second run | 182 | 176 | 153 |
+| Its compactions, GB | 1.8, 1.9 | 1.6, 1.6 | 1.1, 1.2 |
+| A node of 3 GB and 512 MiB, ten minutes at 1,500 a second: µs a commit | 986 | 1,016 | |
+| KB written a commit | 11.4 | 9.1 | |
+| Longest transaction | 55 ms | 14 s | |
+
+In the benchmark universal merged at 12 runs, as 0.1.0 did. It writes a fifth less and costs about the same CPU. Its 14 s
+came when the disk, 1.55 times the data, was nearly full; the cleaner of that hour had faults of its own (below), so the stall
+is not proof. What decided is that its largest job is the whole node. It was not run at 32 GB, where that job needs 12 GB and
+the disk had 3 free.
+
+So the new engine costs more in memory: about a fifth in the benchmark. On one real node of 1 GiB with 2 GB in the page cache,
+storage's threads took 129 and 145 µs a commit against 93 and 90, about half of the rise in compactions and half in reads.
+
+## Large values
+
+| option | verdict |
+|---|---|
+| Keep them in the tables | Not built. Each would be written about 15 times, which the 2,000 workers' rate could bear and the benchmark's could not. |
+| RocksDB's blob files | They still fail with timestamps ([storage-layout.md](storage-layout.md)), and a flush spreads each over all keys. |
+| One log, cleaned from its oldest file | 0.1.0. A bucket that leaves is spread over every file. Finding what is alive takes a disk read for each value or a pass over all keys. |
+| **A log for each range of keys** | Kept. Cleaning a range passes only its keys, and a bucket of full size has files of its own. |
+
+Shards halve as buckets do, so they line up without storage knowing of buckets. Their number is the cost: each drain syncs
+every shard that was written to. With 1,024 shards the 33 MB buckets of the test would have had their own files too, but a
+move forces a drain, so there are 128 to 256 until they reach 256 MiB.
+
+The old sweep could trust its iterator only until the next drain. Now the writer marks the keys of the range in a small bit
+set while it is cleaned, and only those are looked up. That also let the cache stop holding every large value's key.
+
+A file keeps the range that it was begun with, so a store that has grown has files that are wider than its shards. They are
+cleaned first, and by lookups if their range is too wide for a survey. Format 1's files are simply the widest, which is all
+that its migration takes. A folder of 2.9 GB from 0.1.0, killed three times while it was being merged into levels, exported
+the same bytes, and peaked at 3.1 GB.
+
+### The cleaner's policy went wrong six times
+
+Each was found on a tight disk, and none by the tests on a roomy one.
+
+| what happened | cause | now |
+|---|---|---|
+| It moved eight bytes for each one written | Retired files wait for the safe point. They lowered the free space, which lowered the garbage allowed. | They count as free. |
+| Writes were refused while garbage was tolerated | It did not know of the reserve. | It is told, and leaves room for a compaction too. |
+| It was slowest when writes were refused | Its pace followed the writes. | It hurries as the spare space runs out. |
+| Writers took each byte that it won, for minutes | It could not move without spare space. | Once writes are refused, it may use half of the reserve. |
+| Freed files took as much as was free | They were deleted at a fixed pace. | The pace follows the spare space. |
+| A small store in memory spent a sixth of its CPU on surveys | It cleaned three times within the retention time, over all of the history. | Garbage above the floor is left alone. |
+
+It also stopped after the first 128 MiB of a row of 5 GB that had moved away, since nothing changed that would start a new
+count. Garbage was first allowed two thirds of a disk's slack, as in the hour's run. That was too much for three nodes on one
+disk, and is now half.
+
+**A limit remains.** What is written and moved within the retention time needs room. Three nodes of 5.8 GB on one disk of 1.3 to
+1.4 times their data, at 2,400 to 3,000 a second, were refused again and again while these faults were being found, and were not
+run that tight afterwards. For a node of 200 GB at 250 a second that room is under a thousandth of the disk.
+
+## Tombstones
+
+A deletion became a tombstone under a new stamp, which kept it for a second retention time. It now takes the deletion's own
+stamp, and can go at once. What starts the compaction is ours: 2,048 tombstones in one row, or deletions of a quarter of the
+node. RocksDB's own trigger was not tried. It judges a table by itself, and a new table of a thousand scattered deletions looks
+as dense as a queue, so it would push them through every level of the whole node. `DeleteFilesInRange` would be unsound for a
+range that is being filled again, and a bucket is about one table anyway. A compaction filter has no Java form.
+
+## What stayed, and what went
+
+| part | verdict |
+|---|---|
+| The stage, the cache of newest versions, `CachedPages` | Kept: they are bounded by memory, and are what makes data in memory cheap. Not measured again. |
+| `LookAhead` | Kept, and not measured again. |
+| The key filter | Only for nodes whose keys fit it, and at most 32 MiB, so its pass after a start is bounded. |
+| Recycled value files, the sweep, the full compaction when idle | Deleted. |
+| The clock cache | Replaced by LRU with a share for indexes and filters. Reasoned, not timed apart. |
+| Blocks of 4 KiB | 16 KiB, which keeps the index of 200 million keys in the cache. In the benchmark 4 KiB cost 170 and 198 µs against 158 and 182. |
+| Filters in the last level | Dropped when they would not fit the cache. |
+| 4 or 8 reading threads with 32 reads a task | 8 or 16 with 8. Changed together with the cache. |
+
+## A node of 512 MiB
+
+A tenth of the large run's memory would be 150 MiB, and no node is that small. The least, 512 MiB, has 32 MiB for storage. With
+3 GB on a roomy disk it held 1,500 a second easily. Started with much garbage on a disk of 1.5 times its data, it fell to about
+800 a second for five minutes, with waits of up to 50 s, and then recovered. Nothing was refused for lack of space in that time.
+The likely cause is the cleaner's lookups in wide files, with no cache to speak of; it was not profiled.
+
+## The roofline
+
+A commit needs 3.5 disk reads, and the runs show 4.2 to 4.8 with indexes, cleaning and compactions. Here a read costs about 100 µs
+of CPU, of which a quarter is switching threads and a quarter the page cache. So reads alone take 350 µs of the 500 that 2,000
+commits a core allow, and the loops and the log take 300 more. Three replicas spent 503 in reads, 267 in the loops, 188 in
+compactions and 133 on all other writing. Getting there needs reads that do not block a thread each, which RocksDB's Java
+library does not offer, and fewer of them. PostgreSQL was not run under the same cap.
+
+`use_direct_reads` was tried once, for 90 s on the three replicas. It cost the same CPU, 1,106 µs against 1,133, and p99 fell from
+184 to 41 ms. It is off, since it gives up the page cache, which a larger node has plenty of. It is the first thing to try next.
+
+## A full disk
+
+The hang of 0.1.0 was each retry of a flush queueing work, where RocksDB recovers only with none queued. An empty write now asks
+first. A load on a tight disk then found a second one. A compaction that runs out of space makes RocksDB refuse every atomic
+flush until the whole compaction would fit, and without a flush the floor cannot rise and nothing is freed. Compactions that
+would not fit are now not started.
+
+**A limit remains here too.** While a compaction waits for room, flushes pile up in level 0, and at 60 tables RocksDB stops
+them. That happened to a node whose tables had been written with a hundred times its memory, so that one compaction needed
+over 1 GB where 0.7 was free. It showed as stuck, and needed more space from outside.
+
+## Wrong guesses
+
+- That the hard part would be compaction. It was a few options; the cleaner's feedback loops took the time.
+- That a CPU priority would shield the large run from the machine's other work. The loop device's own thread has none.
+- That a test on a real disk with room says anything about one without.
