@@ -52,6 +52,31 @@ class LoadTest extends Script {
         cluster.hosts().forEach(Host::start);
     }
 
+    @Test
+    void aPrewriteThatWasAskingAboutALockDoesNotSlipUnderAPage() {
+        controlNodes = 3;
+        start(3, 2);
+        String key = keyIn(1, 2, "secondary");
+        long earlier = timestamp();
+        assertThat(send(prewrite(key, earlier, keyIn(0, 2, "p"), "undone")).getCode())
+                .isEqualTo(Code.OK);
+        Hold<Request> question = hold(Request.class, Request::hasCheck);
+        CompletableFuture<Response> write = ask(leader(1), prewrite(key, timestamp(), key, "written"));
+        until("the primary is asked", question::hasCaught);
+        assertThat(send(rollback(key, earlier)).getCode()).isEqualTo(Code.OK);
+        world.run(200 * MILLI);
+
+        Hold<Request> timestamps = hold(Request.class, Request::hasTimestamps);
+        CompletableFuture<Response> load = ask(leader(1), load(key));
+        world.run(20 * MILLI);
+        question.release();
+        world.run(20 * MILLI);
+        timestamps.release();
+
+        assertThat(await(load).getCode()).isEqualTo(Code.OK);
+        assertThat(await(write).getCode()).isEqualTo(Code.CONFLICT);
+    }
+
     private static Request.Builder load(String... keys) {
         Request.Load.Builder load = Request.Load.newBuilder();
         Stream.of(keys)

@@ -43,7 +43,7 @@ public final class BucketService implements Service {
         scans = new Scans(tenure, cells, lease, marks, shared.bulk, bucket.range());
         loads = new Loads(tenure, cells, lease, shared.bulk, bucket.range(), this::serve);
         resolver = new Resolver(tenure, cells);
-        prewrites = new Prewrites(tenure, cells, lease, marks, jobs, resolver);
+        prewrites = new Prewrites(tenure, cells, lease, marks, jobs, resolver, loads);
         primaries = new Primaries(tenure, cells);
         sweep = context.every(Setting.LOCK_PATIENCE_MILLIS);
     }

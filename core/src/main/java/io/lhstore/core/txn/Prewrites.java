@@ -26,15 +26,18 @@ final class Prewrites {
     private final ReadMarks marks;
     private final Resolver resolver;
     private final BucketJobs jobs;
+    private final Loads loads;
     private final long unappliedLimit;
 
-    Prewrites(Tenure tenure, Cells cells, Lease lease, ReadMarks marks, BucketJobs jobs, Resolver resolver) {
+    Prewrites(
+            Tenure tenure, Cells cells, Lease lease, ReadMarks marks, BucketJobs jobs, Resolver resolver, Loads loads) {
         this.tenure = tenure;
         this.cells = cells;
         this.lease = lease;
         this.marks = marks;
         this.resolver = resolver;
         this.jobs = jobs;
+        this.loads = loads;
         context = tenure.context();
         unappliedLimit = context.settings.get(Setting.BACKLOG_BYTES) / 2;
     }
@@ -48,8 +51,12 @@ final class Prewrites {
         Cell cell = cells.obtain(call.request().getKey());
         if (cell.blocks(call.request().getTimestamp()) && resolver.chases(cell)) {
             // The lock may be all that is left of a transaction that committed before this one began.
-            resolver.askOnce(
-                    cell, () -> attempt(call, cells.obtain(call.request().getKey())));
+            resolver.askOnce(cell, () -> {
+                // The key may have fallen out of use meanwhile, and a page of a restore have counted on that.
+                if (!loads.holdsUp(call)) {
+                    attempt(call, cells.obtain(call.request().getKey()));
+                }
+            });
         } else {
             attempt(call, cell);
         }
