@@ -74,9 +74,13 @@ final class Beats {
         return partner != null && partner.beating;
     }
 
+    boolean areSent() {
+        return context.layout.featureLevel() >= FEATURE_LEVEL;
+    }
+
     /** Call every heartbeat period. A node whose log hangs sends none: it can neither lead nor follow. */
     void tick() {
-        boolean sends = context.layout.featureLevel() >= FEATURE_LEVEL && !context.log.isStalled();
+        boolean sends = areSent() && !context.log.isStalled();
         for (Int2ObjectMap.Entry<Partner> entry : partners.int2ObjectEntrySet()) {
             Partner partner = entry.getValue();
             if (sends && context.now() - partner.sharedAt < 2 * tuning.restMillis()) {

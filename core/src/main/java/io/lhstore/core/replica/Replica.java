@@ -284,9 +284,14 @@ public final class Replica {
         };
     }
 
+    /** Whether it has calls, or the cluster depends on it. */
+    boolean isInUse() {
+        return used || !Groups.isBucket(group);
+    }
+
     /** Whether it has served anything since the last time of asking. The control group and the oracle never rest. */
     boolean wasBusy() {
-        boolean busy = used || !Groups.isBucket(group);
+        boolean busy = isInUse();
         used = false;
         return busy;
     }

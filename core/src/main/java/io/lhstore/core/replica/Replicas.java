@@ -197,10 +197,7 @@ public final class Replicas {
         }
         busy.clear();
         beats.tick();
-        rota.beginBeat();
-        List<Replica> active = rota.active();
-        for (int i = 0; i < active.size(); i++) {
-            Replica replica = active.get(i);
+        for (Replica replica : rota.beginBeat()) {
             if (replica.wasBusy()) {
                 busy.add(replica);
             }

@@ -13,11 +13,14 @@ import java.util.List;
  * turn comes, so the cost of a heartbeat follows the work and not the number of buckets.
  */
 final class Rota {
+    /** When more than this many have work, as after a failure, they take turns: a long beat would start more elections. */
+    private static final int VISITS_PER_BEAT = 2000;
+
     private final Context context;
     private final Replicas replicas;
     private final int beatsPerRound;
     private final List<Replica> active = new ArrayList<>();
-    private int turn;
+    private long beats;
     private long tableVersion;
     private long fence;
     private long observers;
@@ -49,11 +52,25 @@ final class Rota {
         }
     }
 
+    /** Returns those to visit. */
+    List<Replica> beginBeat() {
+        beats++;
+        rouseForNews();
+        // Parents first: their children's snapshots are refused until theirs are in, and would take all the places.
+        active.sort(Comparator.comparingInt(Replica::group));
+        // Without beats, a group that skipped its heartbeats would lose its leader.
+        int stride = replicas.beats.areSent()
+                ? Math.clamp(Math.ceilDiv(active.size(), VISITS_PER_BEAT), 1, beatsPerRound / 2)
+                : 1;
+        return active.stream()
+                .filter(replica -> replica.isInUse() || (replica.group() + beats) % stride == 0)
+                .toList();
+    }
+
     /** Rouses those whose turn it is, and those that have news from outside their group. */
-    void beginBeat() {
+    private void rouseForNews() {
         List<Replica> all = replicas.all();
-        turn = (turn + 1) % beatsPerRound;
-        for (int i = turn; i < all.size(); i += beatsPerRound) {
+        for (int i = (int) (beats % beatsPerRound); i < all.size(); i += beatsPerRound) {
             all.get(i).raft().repeatHeartbeat();
             rouse(all.get(i));
         }
@@ -75,8 +92,6 @@ final class Rota {
             }
         }
         tableVersion = context.layout.version();
-        // Parents first: their children's snapshots are refused until theirs are in, and would take all the places.
-        active.sort(Comparator.comparingInt(Replica::group));
     }
 
     void endBeat() {
