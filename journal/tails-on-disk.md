@@ -32,6 +32,19 @@ rows too, whose backlog already refuses prewrites, so the entries that wait to b
   leader to keep only what follows the snapshot, so the child needed one after all. Now only an accepted offer does that.
 - **A replay dropped whole tails, longest first.** After a power loss on all nodes, a follower that is one entry behind
   could then need a snapshot. A replay now drops the older half of every tail.
+- **Limits of a few bytes left a snapshot no tail at all,** and a seed then sent snapshots for ever. A transfer keeps 64 KiB
+  whatever the limits, which is bounded since a node sends only a few at once.
 - **The log is not always the cheaper way.** A small cluster at full speed writes more log in a minute than it holds data.
   So once the files pass a sixteenth of their allowance, a leader stops keeping more than its bucket's size for a node that
   is silent. It never does that to one that answers, or a snapshot's own tail could be dropped again and again.
+
+## A replica that never catches up
+
+With the tail on disk, a follower that is slower than its group's writers no longer needs snapshots, but it stays behind for
+as long as the load lasts. In the simulator, one whose log was stalled most of the time was 12,000 entries behind after two
+minutes, and losing ground. Waiting for it at every commit would let one slow disk set the pace, and a node that has just
+started is always slow for a while. So `Backlog` waits 20 s, spares nodes that are set aside as slow, and then admits writers
+at three quarters of what the follower takes. The same run then catches up under load (`CatchUpFaultsTest`).
+
+The first version never fired. It counted a follower as behind only while the leader was not probing it, and each reordered
+frame began a probe, and the 20 s, anew. It has not been measured on real processes.

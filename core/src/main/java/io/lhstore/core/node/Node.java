@@ -119,9 +119,11 @@ public final class Node {
         for (Member member : context.layout.members()) {
             int node = member.getId();
             boolean known = context.peers.isGone(node) && context.peers.isSuspect(node, context.now());
-            if (member.getAddress().equals(address) && node != context.self() && !known) {
+            if (member.getAddress().equals(address) && node != context.self()) {
                 router.lose(node);
-                replicas.lose(node);
+                if (!known) {
+                    replicas.lose(node);
+                }
             }
         }
     }

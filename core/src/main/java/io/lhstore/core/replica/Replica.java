@@ -284,6 +284,10 @@ public final class Replica {
         };
     }
 
+    LeaseQuota leases() {
+        return replicas.leases;
+    }
+
     /** Whether it has calls, or the cluster depends on it. */
     boolean isInUse() {
         return used || !Groups.isBucket(group);

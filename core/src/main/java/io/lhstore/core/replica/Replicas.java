@@ -41,6 +41,7 @@ public final class Replicas {
     final EventLog events;
     final Fallbacks fallbacks;
     final Beats beats;
+    final LeaseQuota leases;
     final Rota rota;
 
     /** As of the last heartbeat. */
@@ -77,11 +78,12 @@ public final class Replicas {
                 context.settings.getInt(Setting.BATCH_BYTES));
         events = new EventLog(context::now, LoggerFactory.getLogger(Replicas.class)::info);
         warmUp = new WarmUp(tuning);
+        leases = new LeaseQuota(context.every(Setting.HEARTBEAT_MILLIS));
         fallbacks = new Fallbacks(context);
         rota = new Rota(context, this, tuning);
         beats = new Beats(context, tuning, rota::rouseSharedWith, this::replaceLeadersOn);
-        tails = new Tails(context, rota.active());
         sender = new SnapshotSender(context);
+        tails = new Tails(context, rota.active(), sender);
         receiver = new SnapshotReceiver(context, this);
         mover = new Mover(context, this);
         heartbeat = context.every(Setting.HEARTBEAT_MILLIS);

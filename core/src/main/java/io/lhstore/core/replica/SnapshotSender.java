@@ -76,6 +76,10 @@ final class SnapshotSender {
                 && waiting.remove(destination) != null;
     }
 
+    boolean isSending(Replica replica) {
+        return transfers.stream().anyMatch(transfer -> transfer.replica == replica);
+    }
+
     void acknowledged(SnapshotAck ack) {
         for (Transfer transfer : List.copyOf(transfers)) {
             if (transfer.id == ack.getTransfer()) {

@@ -19,12 +19,17 @@ final class Tails {
     /** Until one part in this many of the disk allowance is used, a tail is kept even if a snapshot would be smaller. */
     private static final int FREELY_USED_PARTS = 16;
 
+    /** Without its tail a snapshot is out of date on arrival, so this much is kept whatever the limits. */
+    private static final long KEPT_FOR_SNAPSHOT_BYTES = 64 << 10;
+
     private final Context context;
+    private final SnapshotSender sender;
     private final Collection<Replica> replicas;
     private final long memoryLimit;
     private final long diskLimit;
 
-    Tails(Context context, Collection<Replica> replicas) {
+    Tails(Context context, Collection<Replica> replicas, SnapshotSender sender) {
+        this.sender = sender;
         this.context = context;
         this.replicas = replicas;
         memoryLimit = context.settings.get(Setting.TAIL_BYTES);
@@ -66,6 +71,8 @@ final class Tails {
             return;
         }
         List<Replica> longestFirst = new ArrayList<>(replicas);
+        longestFirst.removeIf(replica ->
+                sender.isSending(replica) && size.applyAsLong(replica.raft().tail()) <= KEPT_FOR_SNAPSHOT_BYTES);
         longestFirst.sort(Comparator.comparingLong(
                 replica -> -size.applyAsLong(replica.raft().tail())));
         for (Replica replica : longestFirst) {

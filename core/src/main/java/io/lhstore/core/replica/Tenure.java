@@ -36,6 +36,11 @@ public final class Tenure {
         return context;
     }
 
+    /** Shared by all that this node leads. */
+    public LeaseQuota leases() {
+        return replica.leases();
+    }
+
     public boolean isOver() {
         return over;
     }

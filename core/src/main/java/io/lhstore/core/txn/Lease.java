@@ -68,6 +68,9 @@ final class Lease {
         if (span == 0 || context.layout.featureLevel() < FEATURE_LEVEL) {
             return false;
         }
+        if (!isKept() && !tenure.leases().takePlace()) {
+            return false;
+        }
         keptUntil = context.now() + KEPT_MILLIS;
         if (proposedSpan < span) {
             propose(span);
@@ -99,6 +102,7 @@ final class Lease {
     /** The round shares the frames of the heartbeat. */
     void beat() {
         if (isKept()) {
+            tenure.leases().renewed();
             confirm(() -> {});
             oracle.refresh();
         }

@@ -46,6 +46,9 @@ public final class Host implements Wires.Endpoint {
     private boolean damageExpected;
     private boolean wanted;
     private boolean destroyed;
+    /** Only the process has ended, so the machine refuses what is sent to it. */
+    private boolean refusing;
+
     private @Nullable Boot boot;
 
     public Host(
@@ -74,6 +77,7 @@ public final class Host implements Wires.Endpoint {
     /** Does nothing if the node is running, or the machine was destroyed. */
     public void start() {
         wanted = true;
+        refusing = false;
         if (boot == null && !destroyed) {
             world.trace(name(), () -> "** start");
             try {
@@ -97,6 +101,7 @@ public final class Host implements Wires.Endpoint {
     /** The process ends and the machine stays, so that its connections are reset. */
     public void kill() {
         crash();
+        refusing = true;
         wires.reset(self.getAddress());
     }
 
@@ -229,6 +234,8 @@ public final class Host implements Wires.Endpoint {
         Boot receiver = boot;
         if (receiver != null) {
             receiver.loop.submit(() -> exitIfRemoved(() -> receiver.node.receive(from.number(), frame)));
+        } else if (refusing) {
+            world.after(World.MILLI, () -> from.endpoint().reset(self.getAddress()));
         }
     }
 
