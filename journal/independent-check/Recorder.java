@@ -26,6 +26,7 @@ public class Recorder {
     /** A version of the same length overwrites its key's entry in a node's cache. */
     static final int[] FIXED_SIZES = {24, 100, 400, 900, 1500, 4000};
 
+    static final String OBSERVER = "receipts";
     static final int CHURN_KEYS = 80_000;
     static final ScheduledExecutorService later = Executors.newScheduledThreadPool(8);
     static final AtomicInteger unsettled = new AtomicInteger();
@@ -40,12 +41,16 @@ public class Recorder {
         name = args[2];
         out = new FileOutputStream(Path.of(args[1], name + ".rec").toFile());
         Supplier<Store.Builder> builder = () -> Store.builder().addresses(args[0]).timeout(Duration.ofSeconds(30));
-        stores = new Store[] {
-            builder.get().connect(),
-            builder.get().timeout(Duration.ofSeconds(1)).connect(),
-            builder.get().hints(false).frozenImage(true).timeout(Duration.ofSeconds(5)).connect()
-        };
+        stores = IntStream.range(0, 12).mapToObj(i -> switch (i) {
+            case 1, 4 -> builder.get().timeout(Duration.ofSeconds(1));
+            case 2, 5 -> builder.get().hints(false).frozenImage(true).timeout(Duration.ofSeconds(5));
+            default -> builder.get();
+        }).map(Store.Builder::connect).toArray(Store[]::new);
         sleepers = ThreadLocal.withInitial(() -> builder.get().connect());
+        if (Boolean.getBoolean("define")) {
+            stores[0].observers().define(OBSERVER, "o");
+            System.exit(0);
+        }
         List<Thread> threads = new ArrayList<>();
         for (String job : Arrays.asList(args).subList(3, args.length)) {
             String[] parts = job.split("=");
@@ -123,8 +128,67 @@ public class Recorder {
             }
             case "sleeper" -> {
                 // It has heard of no election since its last read, so it asks the leaders of a few seconds ago.
-                read(sleepers.get(), view -> get(view, some(24, () -> Key.of("r" + random(40), "c" + random(12)))));
+                List<Key> keys = some(1 + random(24), () -> Key.of("r" + random(40), "c" + random(12)));
+                switch (random(3)) {
+                    case 0 -> read(sleepers.get(), view -> get(view, keys));
+                    case 1 -> glance(sleepers.get(), keys);
+                    default -> transact(sleepers.get(), tx -> get(tx, keys).subList(0, 1), Recorder::smallOrNone);
+                }
                 return 2500;
+            }
+            case "glance" -> {
+                glance(store, some(6, () -> Key.of("r" + random(8), "c" + random(3))));
+                return 10;
+            }
+            case "race" -> {
+                // These keys are read all the time, so reads come between a commit's early timestamp and its locks.
+                transact(store, tx -> some(2, () -> Key.of("r" + random(8), "c" + random(3))), () -> value(30));
+                return 20;
+            }
+            case "note" -> {
+                // A later change of the same key would hide a lost notification, so most keys change once or twice.
+                List<Key> keys = some(1 + random(3), Recorder::observed);
+                if (random(12) == 0) {
+                    die(store, tx -> get(tx, keys), () -> value(30), 5);
+                    return 60;
+                }
+                transact(store, tx -> get(tx, keys), () -> value(30));
+                if (random(3) == 0 && sleep(random(30))) {
+                    transact(store, tx -> get(tx, keys), Recorder::uniqueOrNone);
+                }
+                return 60;
+            }
+            case "observe", "drain" -> {
+                try (var worker = stores[3].observers().run(OBSERVER, 16, Recorder::observe)) {
+                    if (job.equals("drain")) {
+                        stores[0].observers().awaitIdle(Duration.ofSeconds(100));
+                        read(stores[0], view -> log("S", view.timestamp(), text(view.scan())));
+                        log("I");
+                    }
+                    for (int left = random(200); left > 0 && !stopped; left--) {
+                        sleep(200);
+                    }
+                }
+                return 500;
+            }
+            case "parts" -> {
+                scanHeldInParts();
+                return 45_000;
+            }
+            case "filter" -> {
+                String prefix = "r" + random(10);
+                read(store, view -> log("X", view.timestamp(), prefix, text(view.scan(Scan.all().rowPrefix(prefix).columnPrefix("c")))));
+                return 8000;
+            }
+            case "restored" -> {
+                // This is another cluster, which must hold what the first one did at the backup's timestamp.
+                long backup = Long.getLong("backup");
+                try (Snapshot view = stores[0].snapshot()) {
+                    log("S", backup, text(view.scan()));
+                    log("N", backup, view.timestamp(), stores[0].observers().pending(view)
+                            .map(pending -> text(pending.key(), null)).collect(Collectors.joining(" ")));
+                }
+                return 0;
             }
             case "list" -> {
                 String row = new String(common().row(), UTF_8);
@@ -226,9 +290,10 @@ public class Recorder {
                     last.start = 0;
                 }
                 last.startAsked = last.asked;
-                issued(tx.timestamp(), last.asked);
                 try {
+                    // To ask for the timestamp first would keep the first read from going at a preview.
                     write(tx, body.apply(tx), values);
+                    issued(tx.timestamp(), last.asked);
                 } catch (SnapshotTooOldException e) {
                     log("Z", "open", last.asked, System.nanoTime());
                     throw e;
@@ -250,6 +315,67 @@ public class Recorder {
             }
             throw e;
         }
+    }
+
+    static void glance(Store store, List<Key> keys) {
+        long asked = System.nanoTime();
+        issued(store.transact(tx -> {
+            get(tx, keys);
+            return tx.timestamp();
+        }), asked);
+    }
+
+    /** Each run leaves a receipt in a column of its own, so only the store can keep two runs from both committing. */
+    static void observe(Transaction tx, Key key) {
+        String row = new String(key.row(), UTF_8);
+        get(tx, List.of(key));
+        log("L", tx.timestamp(), row + "/z", text(tx.list(row, "z")));
+        log("R", tx.timestamp(), text(key, null));
+        if (random(200) == 0) {
+            throw new IllegalStateException("a run that fails");
+        }
+        sleep(random(300) == 0 ? random(4000) : random(10));
+        write(tx, List.of(Key.of(row, "z" + tx.timestamp())), () -> value(16));
+    }
+
+    /** Only the hold keeps the snapshot, for longer than the retention time. Each part is cut short once, and resumed. */
+    static void scanHeldInParts() {
+        String hold = name + "-" + random(1 << 30);
+        long at = stores[0].admin().holds().create(hold, Duration.ofMinutes(4)).timestamp();
+        long deadline = System.nanoTime() + 200_000_000_000L;
+        for (int left = 75 + random(75); left > 0 && !stopped; left--) {
+            sleep(200);
+        }
+        StringJoiner found = new StringJoiner(" ");
+        int parts = 1 + random(9);
+        for (int part = 1; part <= parts; part++) {
+            Scan rest = Scan.all().part(part, parts);
+            for (long limit = 1 + random(2000); limit > 0; ) {
+                try (Snapshot view = stores[random(stores.length)].snapshotAt(at)) {
+                    for (Iterator<Entry> entries = view.scan(rest).limit(limit).iterator(); entries.hasNext(); ) {
+                        Entry entry = entries.next();
+                        found.add(text(entry.key(), entry.value()));
+                        rest = Scan.all().part(part, parts).after(entry.key());
+                    }
+                    limit = limit == Long.MAX_VALUE ? 0 : Long.MAX_VALUE;
+                } catch (UnavailableException e) {
+                    if (System.nanoTime() > deadline) {
+                        throw e;
+                    }
+                } catch (SnapshotTooOldException e) {
+                    log("B", hold, at);
+                    throw e;
+                }
+            }
+        }
+        log("S", at, found);
+        stores[0].admin().holds().release(hold);
+    }
+
+    /** A write of column o notifies the observer, and one of column t comes with a trigger. */
+    static Key observed() {
+        int number = random(10) == 0 ? random(20) : 20 + random(1 << 30);
+        return Key.of("n" + number, number % 3 == 0 ? "t" : "o");
     }
 
     static void die(Store store, Function<Transaction, List<Key>> body, Supplier<byte[]> values, int oneStallIn) {
@@ -301,6 +427,9 @@ public class Recorder {
                 tx.delete(key);
             } else {
                 tx.put(key, value);
+            }
+            if (Arrays.equals(key.column(), new byte[] {'t'})) {
+                tx.trigger(OBSERVER, key);
             }
             line.add(text(key, value));
         }

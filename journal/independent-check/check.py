@@ -10,6 +10,9 @@
   Z open|past asked now       "too old" for a timestamp that was asked for then
   F most one two refused      forwards    J job result began ended
   H start length              `outcome` is asked with a handle of this length, which holds the primary
+  X snapshot prefix (k v)...  a scan of the rows with a prefix             B name timestamp   a hold's snapshot was "too old"
+  R start key -               an observer's run, which writes a receipt    I                  the observer came to rest at the end
+  N backup now (key -)...     a restored cluster's timestamp and pending notifications, after its scan as an S at the backup's
 
 --doctor falsifies a record that passes, in one way at a time, and fails unless each is caught.
 """
@@ -38,9 +41,9 @@ def check(lines, retention):
         return (line.split()[1:] for kind in kinds for line in of[kind])
 
     def reads():
-        for kind in "GLS":
+        for kind in "GLSX":
             for f in fields(kind):
-                yield kind, int(f[0]), f[1] if kind == "L" else "", f[2 if kind == "L" else 1:]
+                yield kind, int(f[0]), f[1] if kind in "LX" else "", f[2 if kind in "LX" else 1:]
 
     issued = [tuple(map(int, f)) for f in fields("T")]
     counts["timestamps"] = len(issued)
@@ -96,7 +99,7 @@ def check(lines, retention):
         times[key] = [commits[start] for start in starts]
     keys = sorted(writers)
     for kind, snapshot, prefix, found in reads():
-        counts[{"G": "gets", "L": "listings", "S": "scans"}[kind]] += 1
+        counts[{"G": "gets", "L": "listings", "S": "scans", "X": "filtered scans"}[kind]] += 1
         answer = dict(pairs(found))
         if kind != "G":
             if 2 * len(answer) != len(found) or (kind == "L" and sorted(answer) != found[::2]):
@@ -113,6 +116,35 @@ def check(lines, retention):
                 counts["reads left undecided"] += 1
             else:
                 wrong["P2 wrong value"].append(f"{kind} of {key} at {snapshot}: {value}, not {expected} of {start}")
+
+    # A run has committed if its receipt was ever seen, and the closing scan sees all. `commits` is then an upper bound.
+    runs, saw = defaultdict(list), {(int(f[0]), *f[1:]) for f in fields("G") if len(f) == 3}
+    for start, key in sorted((int(f[0]), f[1]) for f in fields("R") if int(f[0]) in commits):
+        runs[key].append(start)
+    possible = Counter(key for start in undecided - seen.keys() for key in writes[start])
+    observed = {key: writers.get(key, []) for key in {*runs, *(k for k in keys if k.endswith(("/o", "/t")))}}
+
+    def handles(run, change, key):
+        return run > commits[change] or (run > change and (run, key, writes[change][key]) in saw)
+
+    for key, changes in observed.items():
+        counts.update({"observed changes": len(changes), "runs committed": len(runs[key])})
+        if len(runs[key]) > len(changes) + possible[key]:
+            wrong["observer twice"].append((key, runs[key][-5:], changes[-5:]))
+        wrong["observer overlap"] += [(key, a, b) for a, b in zip(runs[key], runs[key][1:]) if commits[a] >= b]
+        if of["I"] and changes and not (runs[key] and handles(runs[key][-1], changes[-1], key)):
+            wrong["observer lost"].append((key, runs[key][-5:], changes[-5:]))
+    if observed and not of["I"]:
+        wrong["observer never idle"].append(len(observed))
+    for backup, now, *pending in fields("N"):
+        held, pending = dict(pairs(next(f for f in fields("S") if f[0] == backup)[1:])), set(pending)
+        wrong["P6 went back"] += [now] * (int(now) <= int(backup))
+        for key, changes in observed.items():
+            last = [change for change in changes if commits[change] < int(backup)][-1:]
+            if last and not any(handles(run, last[0], key) and next(iter(writes[run])) in held for run in runs[key]):
+                counts["pending in a backup"] += 1
+                wrong["backup lost a notification"] += [(backup, key)] * (key not in pending)
+    wrong["hold lost"] = of["B"]
 
     # An open snapshot is held only while its client is connected: excuse it after a second without any timestamp.
     got = sorted(t[2] for t in issued)
@@ -153,7 +185,7 @@ def forgeries(lines):
     for f in sorted((f for f in split if f[0] == "W" and f[1] in commit), key=lambda f: int(f[1])):
         for key, value in pairs(f[2:]):
             history[key].append((f[1], value))
-    s, scan = find("S")
+    s, scan = max(((i, f) for i, f in enumerate(split) if f[0] == "S"), key=lambda found: int(found[1][1]))
     key, value = next(kv for kv in pairs(scan[2:]) if len(history[kv[0]]) > 2 and history[kv[0]][-1][1] == kv[1]
                       and is_unique(kv[1]) and is_unique(history[kv[0]][-2][1]))
     (before, stale), (last, _) = history[key][-2:]
@@ -184,6 +216,18 @@ def forgeries(lines):
     yield "three forwards", "P4 forwards", {end: "F 3 0 0 0"}
     yield "history dropped early", "too old too soon", {end: line("Z past 0", SECOND)}
     yield "open snapshot dropped", "open snapshot lost", {end: line("Z open 0", 61 * SECOND)}
+    yield "hold dropped", "hold lost", {end: "B nightly 1"}
+    if any(f[0] == "I" for f in split):
+        def run(start, seen_at):
+            return [line("R", start, "x/o -"), line("W", start, f"x/z{start} 16:a"), line("G", seen_at, f"x/z{start} 16:a")]
+
+        change, again = ([line("W", at + n, f"x/o 20:{n}"), line("C", at + n, at + n + 1)] for n in (1, 3))
+        yield "change without a run", "observer lost", dict(enumerate(change, end))
+        yield "change during the last run", "observer lost", dict(enumerate(change + again + run(at + 3 - 1, at + 9), end))
+        yield "two runs for one change", "observer twice", dict(enumerate(change + run(at + 5, at + 7) + run(at + 8, at + 10), end))
+        yield "runs overlap", "observer overlap", dict(enumerate(change + again + run(at + 5, at + 9) + run(at + 6, at + 9), end))
+        restored = [line("S", at + 5), line("N", at + 5, at + 6)]
+        yield "restore drops a notification", "backup lost a notification", dict(enumerate(change + restored, end))
 
 
 def main(folder, retention, doctor=None):

@@ -7,12 +7,11 @@ A build is an unpacked release archive. Scenarios: faults, power (with ../powerc
 calm (hot rows, no faults), large (8 MiB values), deposed (leaders that clients reach and nodes don't),
 lag (a node dies while another catches up), lag-large (the same with 8 MiB values), clocks (as power, with rare faults),
 upgrade (node by node, with faults), reopen (all nodes at once), long (transactions of 600 rows of 8 KiB, and backups under load),
-long-alone (the same with no other load, and no faults but killed workers), merges (as large, with many small values, so that large nodes merge).
+long-alone (the same with no other load, and no faults but killed workers), merges (as large, with many small values, so that large nodes merge),
+all (observers, holds, scans in parts and backups, through SIGTERM, two emptied disks and the usual faults),
+leases (that load, with leaders and oracles that are deposed and don't know it), all-power (that load, with the faults of power).
 MEMORY=2GiB,512MiB gives the nodes these sizes in turn. From 1 GiB on, a node has another collector and a longer log tail.
 """
-import base64
-import gzip
-import hashlib
 import json
 import os
 import random
@@ -20,6 +19,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
 import urllib.request
 from collections import Counter
@@ -35,8 +35,15 @@ SPECIAL_JOBS = {"large": ["huge=12"], "calm": ["hot=256"], "clocks": ["aged=4"],
                 "merges": ["bulk=6"], "lag": ["wide=1", "same=6", "churn=2"], "lag-large": ["wide=1", "huge=3"],
                 "long": ["long=1", "longdie=3", "longread=3", "scan=2"], "long-alone": ["longdie=1", "longread=1", "scan=1"]}
 VICTIM_JOBS = {"long": ["mix=6", "long=2"], "long-alone": ["long=1"]}.get(scenario, ["mix=6"])
+FEATURES = "glance=4 race=3 note=4 observe=1 sleeper=24 parts=1 filter=1 aged=1 hot=4".split()
+OBSERVED = scenario in ("all", "all-power", "leases")
+POWER = scenario in ("power", "clocks", "all-power")
+if OBSERVED:
+    JOBS = "mix=6 read=3 list=1 grow=2 churn=1 die=1 same=1 peek=1 note=2 observe=1".split()
+    SPECIAL_JOBS[scenario], VICTIM_JOBS = FEATURES, ["mix=4", "note=3", "observe=1"]
 NODES = range(1, 6)
 nodes, builds, recorders, tally, peak = {}, dict.fromkeys(NODES, old), {}, Counter(), Counter()
+backups = {}
 rng = random.Random(seed)
 
 
@@ -60,10 +67,11 @@ def cli(*words, check=True):
 def start(k):
     data(k).mkdir(parents=True, exist_ok=True)
     subprocess.run(["chown", "-R", str(5000 + k), data(k).parent], check=True)
-    preload = [f"LD_PRELOAD={folder}/powercut.so", "POWERCUT_SKEW=1"] if scenario in ("power", "clocks") else []
-    slow = ["--set", "election-millis=6000"] if scenario == "deposed" and k == 1 else []
+    preload = [f"LD_PRELOAD={folder}/powercut.so", "POWERCUT_SKEW=1"] if POWER else []
+    slow = ["--set", "election-millis=6000"] if scenario in ("deposed", "leases") and k == 1 else []
     nodes[k] = subprocess.Popen(
-        ["setpriv", f"--reuid={5000 + k}", "env", *preload, f"{builds[k]}/bin/lhstore", "node", "--data", data(k),
+        ["setpriv", f"--reuid={5000 + k}", "--inh-caps=+dac_override", "--ambient-caps=+dac_override",  # They share backups.
+         "env", *preload, f"{builds[k]}/bin/lhstore", "node", "--data", data(k),
          "--listen", address(k), "--join", CLUSTER, "--memory", MEMORY[(k - 1) % len(MEMORY)], *slow], cwd=folder,
         stdout=open(folder / f"n{k}.log", "a"), stderr=subprocess.STDOUT)
 
@@ -96,10 +104,10 @@ def healthy():
         time.sleep(0.5)
 
 
-def record(name, build, jobs):
+def record(name, build, jobs, *options, cluster=CLUSTER):
     recorders[name] = subprocess.Popen(
-        [f"{os.environ['JAVA_HOME']}/bin/java", "-Xmx3g", "-XX:+UseParallelGC", "-cp", f"{build}/client/*", HERE / "Recorder.java",
-         CLUSTER, folder, name, *jobs], stderr=open(folder / f"{name}.log", "w"))
+        [f"{os.environ['JAVA_HOME']}/bin/java", "-Xmx3g", "-XX:+UseParallelGC", *options, "-cp", f"{build}/client/*",
+         HERE / "Recorder.java", cluster, folder, name, *jobs], stderr=open(folder / f"{name}.log", "w"))
 
 
 def cut(senders, receivers, both_ways, meanwhile=lambda: nap(1, 6)):
@@ -168,16 +176,49 @@ def crash_two(k): crash(k, rng.choice(others(k)))
 def crash_all(_): crash(*NODES)
 
 
+def oracle():
+    status = healthy()
+    return int(next(n["address"] for n in status["nodes"] if n["id"] == status["oracleLeader"])[-1])
+
+
+def wake_oracle_isolated(_): wake_isolated(oracle())
+def isolate_oracle(_): isolate(oracle())
+def terminate_oracle(_): terminate(oracle())
+
+
+def terminate(k):
+    began = time.monotonic()
+    nodes[k].terminate()
+    code, took = nodes[k].wait(30), time.monotonic() - began
+    say(f"exit {code} after {took:.2f} s")
+    start(k)
+    assert took < 8, f"node {k} took {took} s to stop"
+
+
 def crash_oracle(_):
     """Then it leaves the safe point time to move."""
-    status = healthy()
-    crash(int(next(n["address"] for n in status["nodes"] if n["id"] == status["oracleLeader"])[-1]))
+    crash(oracle())
     nap(15, 30)
 
 
 def wipe(k):
     kill(k)
     shutil.rmtree(data(k).parent)
+    start(k)
+
+
+def wipe_two(k):
+    """A third node has missed their last commits, so their groups must wait until one of the disks is back."""
+    second, third = rng.sample(others(k), 2)
+    cut([third], others(third), True, lambda: (nap(1, 2), kill(k, second)))
+    data(k).rename(folder / "copy")
+    shutil.rmtree(data(second).parent)
+    start(k)
+    start(second)
+    nap(8, 12)
+    kill(k)
+    shutil.rmtree(data(k))
+    (folder / "copy").rename(data(k))
     start(k)
 
 
@@ -197,7 +238,9 @@ def old_disk(k):
 def drain_and_undrain(k):
     node = next(n["id"] for n in healthy()["nodes"] if n["address"] == address(k))
     cli("node", "drain", node)
-    nap(2, 10)
+    nap(0, 2)
+    rng.choice([pause, isolate, crash, wake_isolated])(rng.choice(NODES))
+    healthy()
     cli("node", "undrain", node)
 
 
@@ -220,8 +263,24 @@ def kill_worker_in_long_commit(_):
 
 
 def back_up(_):
-    healthy()
-    backup_as_scan()
+    """The faults that follow hit it. Every other one is written by the nodes."""
+    place = folder / f"backup{len(backups)}"
+
+    def save():
+        place.mkdir(0o777)
+        time.sleep(2)
+        for attempt in range(8):
+            try:
+                resume = ["--resume"] * any(place.iterdir())
+                return say("backup", attempt, cli("backup", url(place), *resume).strip())
+            except AssertionError as e:
+                say("backup interrupted:", e)
+
+    backups[place] = threading.Thread(target=save, daemon=True)
+    backups[place].start()
+
+
+def url(place): return place if int(place.name[-1]) % 2 else f"file://{place}"
 
 
 def run_faults(faults, duration):
@@ -232,27 +291,13 @@ def run_faults(faults, duration):
         say(fault.__name__, k)
         tally[fault.__name__] += 1
         # The promises allow one lost or old disk at a time. Other faults may follow before the cluster has healed.
-        if fault in (wipe, old_disk):
+        if fault in (wipe, wipe_two, old_disk):
             healthy()
         fault(k)
-        if fault in (wipe, old_disk) or rng.random() < 0.3:
+        if fault in (wipe, wipe_two, old_disk) or rng.random() < 0.3:
             healthy()
         nap(1, 5)
     healthy()
-
-
-def backup_as_scan():
-    cli("backup", folder / "backup")
-    with open(folder / "backup.rec", "a") as out:
-        out.write(f"S {json.loads((folder / 'backup/manifest.json').read_text())['timestamp']}")
-        for part in sorted(folder.glob("backup/part-*")):
-            for entry in map(json.loads, gzip.open(part)):
-                value = entry["value"].encode() if "value" in entry else base64.b64decode(entry["valueBase64"])
-                row = entry["row"] if "row" in entry else base64.b64decode(entry["rowBase64"]).hex()
-                row = f"{row.partition('~')[0]}~{len(row)}" if "~" in row else row
-                out.write(f" {row}/{entry['column']} {len(value)}:{hashlib.sha1(value).hexdigest()[:12]}")
-        out.write("\n")
-    shutil.rmtree(folder / "backup")
 
 
 def set_up():
@@ -262,7 +307,7 @@ def set_up():
     for k in NODES:
         ip(f"route add local 127.0.1.0/24 dev lo src {host(k)} table {k}")
         ip(f"rule add pref 20 uidrange {5000 + k}-{5000 + k} table {k}")
-    if scenario in ("power", "clocks"):
+    if POWER:
         subprocess.run(["cc", "-shared", "-fPIC", "-O2", "-o", folder / "powercut.so", HERE.parent / "powercut.c"], check=True)
     for k in NODES:
         start(k)
@@ -273,6 +318,9 @@ def set_up():
 def load_with_faults():
     links = [isolate, wake_isolated, deaf, mute, halve, pause]
     usual = [*links, crash, crash_two, crash_all, wipe, old_disk, kill_worker]
+    if OBSERVED:
+        record("define", new, [], "-Ddefine=true")
+        assert recorders.pop("define").wait(60) == 0
     if scenario != "long-alone":
         record("first", old, JOBS + ["scan=1", "hold=1"])
     record("second", old if scenario == "reopen" else new, SPECIAL_JOBS.get(scenario, JOBS + ["hot=24", "aged=1"]))
@@ -280,6 +328,13 @@ def load_with_faults():
     time.sleep(10)
     if scenario == "calm":
         time.sleep(seconds)
+    elif scenario == "all":
+        run_faults([*usual, terminate, terminate_oracle, wake_oracle_isolated, wipe_two, drain_and_undrain, kill_worker, back_up], seconds)
+    elif scenario == "all-power":
+        run_faults([crash, crash_all, crash_two, wake_isolated, terminate, wake_oracle_isolated, kill_worker, back_up], seconds)
+    elif scenario == "leases":
+        run_faults([isolate_slow_node, isolate_slow_node, wake_isolated, wake_oracle_isolated, isolate_oracle, deaf, mute,
+                    terminate_oracle, drain_and_undrain], seconds)
     elif scenario == "deposed":
         run_faults([isolate_slow_node, isolate_slow_node, wake_isolated], seconds)
     elif scenario == "clocks":
@@ -311,10 +366,13 @@ def closing_checks():
     (folder / "stop").touch()
     for name, recorder in recorders.items():
         assert recorder.wait(150) == 0, name
-    record("last", new, ["scan=1"])
+    record("last", new, ["drain=1" if OBSERVED else "scan=1"])
     assert recorders["last"].wait(150) == 0
     recorders.clear()
-    backup_as_scan()
+    if not backups:
+        back_up(None)
+    for thread in backups.values():
+        thread.join(150)
     say(cli("verify").strip())
     time.sleep(5)
     status = healthy()
@@ -324,11 +382,25 @@ def closing_checks():
     assert not list(folder.glob("n*/data/damaged")), "a node set its disk aside"
 
 
+def restore_backups():
+    """Each of the last two goes into a new cluster of three nodes, whose scan joins the record."""
+    for place in list(backups)[-2:]:
+        lhstore, home = f"{new}/bin/lhstore", folder / f"restored-{place.name}"
+        try:
+            subprocess.run([lhstore, "cluster", "up", "--dir", home, "--nodes", "3", "--port", "16100", "--memory", "512MiB"], capture_output=True)
+            assert subprocess.run([lhstore, "restore", url(place), "--cluster", "127.0.0.1:16100"]).returncode == 0, place
+            timestamp = json.loads((place / "manifest.json").read_text())["timestamp"]
+            record(home.name, new, ["restored=1"], f"-Dbackup={timestamp}", cluster="127.0.0.1:16100")
+            assert recorders.pop(home.name).wait(100) == 0 and "\nN " in (folder / f"{home.name}.rec").read_text(), place
+        finally:
+            subprocess.run([lhstore, "cluster", "down", "--dir", home], capture_output=True)
+
+
 folder.mkdir()
 signal.signal(signal.SIGTERM, signal.default_int_handler)
 failure = None
 try:
-    for stage in set_up, load_with_faults, closing_checks:
+    for stage in set_up, load_with_faults, closing_checks, restore_backups:
         try:
             stage()
         except (AssertionError, subprocess.TimeoutExpired) as e:
