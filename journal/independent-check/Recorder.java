@@ -183,6 +183,7 @@ public class Recorder {
             case "restored" -> {
                 // This is another cluster, which must hold what the first one did at the backup's timestamp.
                 long backup = Long.getLong("backup");
+                Optional.ofNullable(System.getProperty("handle")).ifPresent(Recorder::mustRefuse);
                 try (Snapshot view = stores[0].snapshot()) {
                     log("S", backup, text(view.scan()));
                     log("N", backup, view.timestamp(), stores[0].observers().pending(view)
@@ -405,8 +406,10 @@ public class Recorder {
     static void settle(String handle, long start, long asked, int delay) {
         unsettled.incrementAndGet();
         log("H", start, handle.length());
+        log("K", handle);
         later.schedule(() -> {
             try {
+                mustRefuse(handle.substring(0, random(handle.length())));
                 Outcome outcome = stores[1].outcome(handle);
                 log(outcome.committed() ? "C " + start + " " + outcome.commitTimestamp() : "A " + start);
             } catch (SnapshotTooOldException e) {
@@ -417,6 +420,14 @@ public class Recorder {
                 unsettled.decrementAndGet();
             }
         }, delay, TimeUnit.MILLISECONDS);
+    }
+
+    static void mustRefuse(String handle) {
+        try {
+            log("E", handle, stores[0].outcome(handle));
+        } catch (IllegalArgumentException e) {
+            log("J", "bad-handle", "ok", 0, 0);
+        }
     }
 
     static void write(Transaction tx, List<Key> keys, Supplier<byte[]> values) {

@@ -11,6 +11,7 @@
   F most one two refused      forwards    J job result began ended
   H start length              `outcome` is asked with a handle of this length, which holds the primary
   X snapshot prefix (k v)...  a scan of the rows with a prefix             B name timestamp   a hold's snapshot was "too old"
+  K handle                    that handle                                  E handle outcome   one that is cut or foreign was answered
   R start key -               an observer's run, which writes a receipt    I                  the observer came to rest at the end
   N backup now (key -)...     a restored cluster's timestamp and pending notifications, after its scan as an S at the backup's
 
@@ -144,7 +145,7 @@ def check(lines, retention):
             if last and not any(handles(run, last[0], key) and next(iter(writes[run])) in held for run in runs[key]):
                 counts["pending in a backup"] += 1
                 wrong["backup lost a notification"] += [(backup, key)] * (key not in pending)
-    wrong["hold lost"] = of["B"]
+    wrong["hold lost"], wrong["bad handle answered"] = of["B"], of["E"]
 
     # An open snapshot is held only while its client is connected: excuse it after a second without any timestamp.
     got = sorted(t[2] for t in issued)

@@ -3,7 +3,8 @@
 namespace of its own, in which each node has its own user and loopback address, so that links can be cut.
 
 Usage: unshare --net faults.py NEW_FOLDER SCENARIO SECONDS SEED BUILD [OLDER_BUILD]
-A build is an unpacked release archive. Scenarios: faults, power (with ../powercut.c: lost writes and jumping clocks),
+A build is an unpacked release archive. Put the Recorder.java of its own time into an older one.
+Scenarios: faults, power (with ../powercut.c: lost writes and jumping clocks),
 calm (hot rows, no faults), large (8 MiB values), deposed (leaders that clients reach and nodes don't),
 lag (a node dies while another catches up), lag-large (the same with 8 MiB values), clocks (as power, with rare faults),
 upgrade (node by node, with faults), reopen (all nodes at once), long (transactions of 600 rows of 8 KiB, and backups under load),
@@ -107,7 +108,7 @@ def healthy():
 def record(name, build, jobs, *options, cluster=CLUSTER):
     recorders[name] = subprocess.Popen(
         [f"{os.environ['JAVA_HOME']}/bin/java", "-Xmx3g", "-XX:+UseParallelGC", *options, "-cp", f"{build}/client/*",
-         HERE / "Recorder.java", cluster, folder, name, *jobs], stderr=open(folder / f"{name}.log", "w"))
+         (HERE if build == new else Path(build)) / "Recorder.java", cluster, folder, name, *jobs], stderr=open(folder / f"{name}.log", "w"))
 
 
 def cut(senders, receivers, both_ways, meanwhile=lambda: nap(1, 6)):
@@ -383,14 +384,19 @@ def closing_checks():
 
 
 def restore_backups():
-    """Each of the last two goes into a new cluster of three nodes, whose scan joins the record."""
+    """Each of the last two goes into a new cluster of three nodes, one of which is killed meanwhile. Its scan joins the record."""
+    handles = [f"-Dhandle={line.split()[1]}" for path in folder.glob("*.rec") for line in open(path) if line.startswith("K ")]
     for place in list(backups)[-2:]:
         lhstore, home = f"{new}/bin/lhstore", folder / f"restored-{place.name}"
         try:
             subprocess.run([lhstore, "cluster", "up", "--dir", home, "--nodes", "3", "--port", "16100", "--memory", "512MiB"], capture_output=True)
-            assert subprocess.run([lhstore, "restore", url(place), "--cluster", "127.0.0.1:16100"]).returncode == 0, place
+            addresses = ",".join(f"127.0.0.1:{port}" for port in range(16100, 16103))
+            restore, k = subprocess.Popen([lhstore, "restore", url(place), "--cluster", addresses]), rng.randint(1, 3)
+            nap(1.5, 3)
+            os.kill(int((home / f"node-{k}/pid").read_text()), signal.SIGKILL)
+            assert restore.wait(120) == 0, place
             timestamp = json.loads((place / "manifest.json").read_text())["timestamp"]
-            record(home.name, new, ["restored=1"], f"-Dbackup={timestamp}", cluster="127.0.0.1:16100")
+            record(home.name, new, ["restored=1"], f"-Dbackup={timestamp}", *handles[:1], cluster=addresses)
             assert recorders.pop(home.name).wait(100) == 0 and "\nN " in (folder / f"{home.name}.rec").read_text(), place
         finally:
             subprocess.run([lhstore, "cluster", "down", "--dir", home], capture_output=True)
