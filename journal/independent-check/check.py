@@ -64,7 +64,7 @@ def check(lines, retention):
     wrong["P1 two outcomes"] += [f[0] for f in fields("P") if int(f[0]) in aborted]
     wrong["own write"] = [f for f in fields("Y") if writes[int(f[0])][f[1]] != f[2]]
     undecided = writes.keys() - commits.keys() - aborted
-    counts.update(commits=len(commits), aborts=len(aborted), unknown=len(of["U"]), never_settled=len(undecided))
+    counts.update(commits=len(commits), aborts=len(aborted), unknown=len(of["U"]), never_settled=len(undecided - {int(f[0]) for f in fields("R")}))
 
     # One that never settled has committed if somebody saw it: before that snapshot, and before its keys' next writer.
     author = {kv: start for start in undecided for kv in writes[start].items() if is_unique(kv[1])}
@@ -205,7 +205,7 @@ def forgeries(lines):
     yield "scan misses a key", bad, {s: line(*scan[:2], *(x for kv in pairs(scan[2:]) if kv[0] != key for x in kv))}
     yield "scan shows a stand-in primary", bad, {s: line(*scan, f"ff6c687072696dff{at:016x}/", "0:da39a3ee5e6b")}
     yield "scan repeats a key", "P2 order or repeat", {s: line(*scan, key, value)}
-    i, f = find("L", lambda f: len(f) > 8)
+    i, f = find("L", lambda f: len(f) > 8 and "/c" in f[2])  # A receipt's commit is dated only by the reads that see it.
     yield "listing misses a key", bad, {i: line(*f[:-2])}
     yield "listing out of order", "P2 order or repeat", {i: line(*f[:3], *f[5:], *f[3:5])}
     yield "concurrent writers", "P3 overlap", {commit[before][0]: line("C", before, int(last) + 1)}

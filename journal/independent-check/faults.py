@@ -10,7 +10,8 @@ lag (a node dies while another catches up), lag-large (the same with 8 MiB value
 upgrade (node by node, with faults), reopen (all nodes at once), long (transactions of 600 rows of 8 KiB, and backups under load),
 long-alone (the same with no other load, and no faults but killed workers), merges (as large, with many small values, so that large nodes merge),
 all (observers, holds, scans in parts and backups, through SIGTERM, two emptied disks and the usual faults),
-leases (that load, with leaders and oracles that are deposed and don't know it), all-power (that load, with the faults of power).
+leases (that load, with leaders and oracles that are deposed and don't know it), all-power (that load, with the faults of power),
+emptied (that load, with two emptied disks again and again).
 MEMORY=2GiB,512MiB gives the nodes these sizes in turn. From 1 GiB on, a node has another collector and a longer log tail.
 """
 import json
@@ -36,12 +37,13 @@ SPECIAL_JOBS = {"large": ["huge=12"], "calm": ["hot=256"], "clocks": ["aged=4"],
                 "merges": ["bulk=6"], "lag": ["wide=1", "same=6", "churn=2"], "lag-large": ["wide=1", "huge=3"],
                 "long": ["long=1", "longdie=3", "longread=3", "scan=2"], "long-alone": ["longdie=1", "longread=1", "scan=1"]}
 VICTIM_JOBS = {"long": ["mix=6", "long=2"], "long-alone": ["long=1"]}.get(scenario, ["mix=6"])
-FEATURES = "glance=4 race=3 note=4 observe=1 sleeper=24 parts=1 filter=1 aged=1 hot=4".split()
-OBSERVED = scenario in ("all", "all-power", "leases")
+FEATURES = "glance=4 race=3 note=4 observe=1 sleeper=24 filter=1 aged=1 hot=4".split()
+HOLDS = [] if scenario == "leases" else ["hold=1"]  # They keep most old versions from being cleaned up.
+OBSERVED = scenario in ("all", "all-power", "leases", "emptied")
 POWER = scenario in ("power", "clocks", "all-power")
 if OBSERVED:
     JOBS = "mix=6 read=3 list=1 grow=2 churn=1 die=1 same=1 peek=1 note=2 observe=1".split()
-    SPECIAL_JOBS[scenario], VICTIM_JOBS = FEATURES, ["mix=4", "note=3", "observe=1"]
+    SPECIAL_JOBS[scenario], VICTIM_JOBS = FEATURES + ["parts=1"] * len(HOLDS), ["mix=4", "note=3", "observe=1"]
 NODES = range(1, 6)
 nodes, builds, recorders, tally, peak = {}, dict.fromkeys(NODES, old), {}, Counter(), Counter()
 backups = {}
@@ -70,6 +72,9 @@ def start(k):
     subprocess.run(["chown", "-R", str(5000 + k), data(k).parent], check=True)
     preload = [f"LD_PRELOAD={folder}/powercut.so", "POWERCUT_SKEW=1"] if POWER else []
     slow = ["--set", "election-millis=6000"] if scenario in ("deposed", "leases") and k == 1 else []
+    if scenario == "leases":
+        # A lease outlasts an election, and no node is called flapping, after which it would lead nothing.
+        slow += ["--set", "lease-millis=5000", "--set", "down-millis=20000"]
     nodes[k] = subprocess.Popen(
         ["setpriv", f"--reuid={5000 + k}", "--inh-caps=+dac_override", "--ambient-caps=+dac_override",  # They share backups.
          "env", *preload, f"{builds[k]}/bin/lhstore", "node", "--data", data(k),
@@ -211,7 +216,7 @@ def wipe(k):
 def wipe_two(k):
     """A third node has missed their last commits, so their groups must wait until one of the disks is back."""
     second, third = rng.sample(others(k), 2)
-    cut([third], others(third), True, lambda: (nap(1, 2), kill(k, second)))
+    cut([third], others(third), True, lambda: (nap(3, 4), kill(k, second), nap(3, 4)))
     data(k).rename(folder / "copy")
     shutil.rmtree(data(second).parent)
     start(k)
@@ -303,6 +308,7 @@ def run_faults(faults, duration):
 
 def set_up():
     ip("link set lo up")
+    Path("/proc/sys/net/ipv4/tcp_orphan_retries").write_text("1")  # Or a killed node's last frames arrive after a cut.
     ip("rule add pref 100 table local")
     ip("rule del pref 0")
     for k in NODES:
@@ -323,7 +329,7 @@ def load_with_faults():
         record("define", new, [], "-Ddefine=true")
         assert recorders.pop("define").wait(60) == 0
     if scenario != "long-alone":
-        record("first", old, JOBS + ["scan=1", "hold=1"])
+        record("first", old, JOBS + ["scan=1", *HOLDS])
     record("second", old if scenario == "reopen" else new, SPECIAL_JOBS.get(scenario, JOBS + ["hot=24", "aged=1"]))
     record("victim", new, VICTIM_JOBS)
     time.sleep(10)
@@ -331,6 +337,8 @@ def load_with_faults():
         time.sleep(seconds)
     elif scenario == "all":
         run_faults([*usual, terminate, terminate_oracle, wake_oracle_isolated, wipe_two, drain_and_undrain, kill_worker, back_up], seconds)
+    elif scenario == "emptied":
+        run_faults([wipe_two], seconds)
     elif scenario == "all-power":
         run_faults([crash, crash_all, crash_two, wake_isolated, terminate, wake_oracle_isolated, kill_worker, back_up], seconds)
     elif scenario == "leases":
