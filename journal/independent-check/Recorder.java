@@ -119,7 +119,9 @@ public class Recorder {
             case "aged" -> {
                 long asked = System.nanoTime();
                 long then = issued(store.timestamp(), asked);
-                later.schedule(() -> readAt(then, asked, some(8, Recorder::common)), random(40_000), TimeUnit.MILLISECONDS);
+                // Open snapshots hold the safe point back, so only the rare older ones can fall behind it.
+                int age = random(random(20) == 0 ? 90_000 : 20_000);
+                later.schedule(() -> readAt(then, asked, some(8, Recorder::common)), age, TimeUnit.MILLISECONDS);
                 return 50;
             }
             case "read" -> {
