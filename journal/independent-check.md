@@ -3,6 +3,7 @@
 The first was of 0.1.0. [The second](#the-second-check) was of the changes since, and of the upgrade.
 [The third](#the-third-check) was of the changes to the cache, the catch-up and the limits on memory, and was
 [repeated](#the-repeat-on-81f625f) after its fixes, and again on [285a2e7](#the-repeat-on-285a2e7) and [308c7c8](#the-repeat-on-308c7c8).
+[The fourth](#the-fourth-check) was of 0.2.0.
 
 A model that wrote none of the system checked it from outside, through the public client and commands, and by reading
 `raft`, `core`, `storage` and the client against the design's rules. Except where it says otherwise, runs were on one
@@ -409,3 +410,85 @@ disk aside. The closing scan and backup were right, `verify` was clean, and no l
 
 Not checked on 308c7c8: power cuts during long merges, since `merges` only kills; the documented pace of an idle node's merges; whether the stalls at fresh memory are gone; kernels before 5.14;
 a client whose native library can't load; `lag-large`, `clocks`, `reopen`, `chaos`, the probes and upgrades from earlier builds; and all that the third check left out, but for several machines.
+
+# The fourth check
+
+A model that wrote none of the system checked 0.2.0 from outside, through the public client and commands. No run gave a wrong answer, lost a commit or a notification, or hung, and no node ended by itself.
+
+## How it was done
+
+The tools are those of [the second check](#the-second-check), with more jobs, faults and scenarios. Each recorder has 12 `Store`s, and one more for each
+of 24 readers that sleep between calls, and so ask the leaders of some seconds ago. Transactions now read before they ask for their timestamp, since to ask
+first skips the preview. Buckets of 4 MiB keep the file splitting, and drains move them under other faults. Retention is 10 s.
+
+```sh
+# As root, with JAVA_HOME at a JDK 25. NEW is an unpacked release archive that all users may read.
+MEMORY=1GiB,512MiB unshare --net journal/independent-check/faults.py /var/tmp/run all 330 1 $NEW   # or leases, all-power, emptied
+journal/independent-check/check.py /var/tmp/run 10 --doctor
+```
+
+| promise | how it was checked |
+|---|---|
+| P1 to P3, with early commit timestamps and lingering locks | Every value and absence against the commits. Blind writes race with readers of the same 24 keys. Workers die at each stage, or are killed. |
+| P4: two forwards | By the clients' own statistics only. |
+| P5 and P6, with leases and previews | Leaders and the oracle are paused for up to 5 s, wake up cut off, or are cut off one way, while clients still reach them. In `leases`, a lease is 5 s and one node believes for 6 s that it leads. |
+| P7: one emptied or old disk | As before. |
+| Two emptied disks give the right answer or none | A third node is cut off, two others commit without it and come back empty, and one of their disks is put back after about 10 s. |
+| SIGTERM ends a node within 8 s, and loses nothing | Timed, also on the oracle's leader. |
+| Observers: none lost, none twice, no overlap | Each run lists its key's receipts and adds one. The last change of each key must have a run that saw it, no key more runs than changes, and each run must see the one before. Most keys change once or twice, a third by triggers. Runs throw, dawdle for up to 4 s and are killed. `awaitIdle` comes before the closing scan. |
+| Scans in parts add up, also with `after` and filters | Up to 9 parts through different `Store`s, each cut short and resumed, are checked as one scan. |
+| A hold keeps its snapshot | Those scans begin 15 to 30 s after their hold. Other open snapshots may have helped to keep it. |
+| A backup is one snapshot, with its pending notifications | Backups by the command and by the nodes, under load, are restored into three new nodes, of which one is killed meanwhile. Their scan is checked at the backup's timestamp, and their timestamps must be above it. |
+| `outcome` is final, and refuses cut or foreign handles | Every unknown or abandoned commit is settled through a second `Store`, and reads must agree. |
+| An upgrade node by node, with old clients | `upgrade` from 0.1.0, with old and new clients on the same keys. |
+
+## The check can fail
+
+`--doctor` catches its 27 forgeries. At first it missed one, a listing of receipts without its last: a run's commit is dated only by the reads that see it.
+That forgery now takes an ordinary listing, and the weakness stays: a receipt that is visible late is noticed only if a run commits without it.
+
+Four bugs of `simulator/plants` were built into real nodes and clients. Two slipped through the first version of the faults, which were then sharpened.
+
+| planted bug | at first | now |
+|---|---|---|
+| `early-commit-unchecked` | 207 wrong reads | |
+| `run-clears-later-change` | 536 lost notifications | |
+| `lease-no-wait` | Missed: the default lease ends before an election does, and a node that flaps leads nothing. | 90 wrong reads, with longer leases and no node called flapping |
+| `emptied-like-restarted` | Missed, probably because the killed nodes' last frames arrived when the cut ended. | 300 wrong reads, with a longer cut |
+
+## Its runs
+
+Each run had a virtual machine of 8 cores, unless it says otherwise. All passed. Commits leave out the observers' runs.
+
+| build | scenario | faults | commits | observers' runs | values and absences checked |
+|---|---|--:|--:|--:|--:|
+| ee0fe44 | `all`, 200 s | 18 | 98,831 | 34,007 | 3,842,068 |
+| ee0fe44 | `leases` with the default lease, 200 s | 18 | 97,217 | 34,550 | 3,912,137 |
+| ee0fe44 | `all-power`, 200 s | 18 | 46,037 | 21,237 | 2,257,375 |
+| ee0fe44 | Six machines, 6 min | 12 | 104,167 | 48,838 | 6,012,262 |
+| 72f6f9a | `all`, 330 s | 29 | 119,783 | 48,083 | 5,704,866 |
+| 72f6f9a | `all`, 330 s | 28 | 121,316 | 49,293 | 5,243,717 |
+| 72f6f9a | `upgrade`, 450 s | 37 | 165,299 | 0 | 4,952,489 |
+| 72f6f9a | `emptied`, 130 s | 5 | 19,572 | 10,092 | 813,335 |
+| 72f6f9a | `leases`, 240 s | 24 | 70,153 | 26,799 | 1,910,174 |
+| 72f6f9a | `all-power`, 240 s | 29 | 54,704 | 26,387 | 2,364,556 |
+| | **all** | 218 | 897,079 | 299,286 | 37,012,979 |
+
+The six machines were five of 2 cores for the nodes and one for the recorders, without TLS. They had power losses on one node and on all, partitions one way
+and both, among nodes and from the clients, pauses, SIGTERM and an emptied disk. A worker was killed every 35 s.
+
+Not checked: speed and scale; TLS and roles; S3; `recover`; `--skip-unavailable`; `--resume`, since no backup was interrupted; the end of a hold; observers' backlogs on disk,
+`drop` and the combiner; relays and five replicas; full, stuck or damaged disks; two old disks, which are beyond the promise; long keys; and how long a failover takes.
+Reads of old snapshots and holds kept the safe point tens of seconds back, so few reads met it.
+
+## The tests that were changed for 0.2.0
+
+Every changed or deleted line of an older test was read. All were outdated, and are as strict as before, except these.
+
+| test | verdict |
+|---|---|
+| `BadDiskTest.assertWritesAreQuick` | A pause of 1 ms hid a needless conflict, and stayed after that was fixed. The test passes without it, and it is gone. |
+| The simulator's `Scenario` | Its estimate of the data left out the observers', so it was wrong. But seeds that failed now take other courses, and no seed shows that the balancer settles in such a file of hundreds of buckets. |
+| `ObserverCheck` | The old rule forbade a run that the manual allows. The new one is looser for writes, and trusts the order in which the bucket applied them. It keeps the promised bounds, and three planted bugs are still caught, two of them by it. |
+| `DataFolderTest`, `LogFuzzTest` | Looser by design: a flipped bit may now end in a refusal that keeps the data. A wrong read still fails them. |
+| `RaftSimulation` | It excuses a standstill once a majority was emptied, which it never tried before. |
