@@ -10,6 +10,18 @@ the key filter's pass after a start. Nothing gave space back after a move, and a
 improve: three replicas hold 750 to 880 commits a second per core, against an aim of 2,000.** [Sizing](../docs/sizing.md) has the
 runs. All are single runs on virtual machines, and the largest shared its machine with other heavy work.
 
+| aim, at 32 GB | result |
+|---|---|
+| An hour on a disk of 1.5 times the data, or 1.3, with no refusal | Met at 1.3. Compactions wrote 2.3 times the tables' size, and the value log took 1.15 times its live size. |
+| No stall over 250 ms | Missed: 85 of 3,600 seconds, up to 1.8 s, at a load average of 20 to 57. A quiet machine at half the size had one second in 900, of 268 ms. |
+| CPU and bytes written within 1.5 times those at a tenth | 1.19 and 1.25 times. The small node had 600 MiB, not 150, and little to clean. |
+| Time to move a bucket within 1.5 times | About the same for a bucket, and 1.5 times for a byte. |
+| Restart within 1.5 times | Missed: 41 s against 7. The log between checkpoints follows the memory, and each replayed version is looked up. |
+
+The hour was the third start. The first, at 2,000 a second, was stopped after three minutes, with waits of 750 ms, for the
+cleaner's first fault below. The second was stopped after three for the next. The rate was lowered because the shared disk served
+about 10,000 reads a second. The later fixes to the cleaner and to full disks were not in the hour's run.
+
 ## Leveled or universal
 
 The same code with only the compaction options changed: [storage-at-size-universal.patch](storage-at-size-universal.patch).
@@ -122,6 +134,8 @@ would not fit are now not started.
 **A limit remains here too.** While a compaction waits for room, flushes pile up in level 0, and at 60 tables RocksDB stops
 them. That happened to a node whose tables had been written with a hundred times its memory, so that one compaction needed
 over 1 GB where 0.7 was free. It showed as stuck, and needed more space from outside.
+
+`bin/power-loss` passed on the final design, with 12 cuts in 200 s on four nodes and ext4.
 
 ## Wrong guesses
 
