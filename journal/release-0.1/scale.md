@@ -14,7 +14,7 @@ any run on this page was wrong.
 | 2,000,000 timestamps a second, batched | Met: 3,321,000, on one machine, with 0.1.0. |
 | 600,000 timestamp requests a second from 2,000 clients | Met narrowly with no fault: 604,000. **Missed** across ten failovers: 512,000 on average. |
 | Ten oracle failovers, each under 2 s | Met: 1.04 s at most. |
-| A node with 1,000 idle replicas uses under 5% of a core | Met once its code is compiled: see [monitoring](../../docs/monitoring.md#a-small-nodes-footprint). |
+| A node with 1,000 idle replicas uses under 5% of a core | Met once its code is compiled: see [its footprint](footprint.md). |
 | The control group's work is bounded at 3,000 nodes and 800,000 buckets | Met, with modelled nodes. |
 
 **Hardware.** AMD EPYC virtual machines on shared hosts, with 4 cores unless stated and 4 GiB a core. Processors differ by up to
