@@ -99,7 +99,7 @@ public final class Router {
 
     /** That node's process seems to have ended, so what was forwarded to it will get no answer. */
     public void lose(int node) {
-        context.peers.suspect(node, context.now());
+        context.peers.suspectDead(node, context.now());
         for (RoutedCall call : List.copyOf(calls)) {
             if (call.forwardedTo == node) {
                 call.reply(Code.RETRY, "node " + node + " hung up on a request for " + Groups.name(call.group));

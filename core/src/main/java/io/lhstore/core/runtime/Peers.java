@@ -17,6 +17,7 @@ public final class Peers {
 
     private final Int2LongMap heardAt = new Int2LongOpenHashMap();
     private final Int2LongMap suspectUntil = new Int2LongOpenHashMap();
+    private final Int2LongMap lastWordsUntil = new Int2LongOpenHashMap();
     private final Int2LongMap strainedUntil = new Int2LongOpenHashMap();
     private final IntSet full = new IntOpenHashSet();
     private final IntSet gone = new IntOpenHashSet();
@@ -38,7 +39,7 @@ public final class Peers {
             strainedUntil.put(node, now + FLAG_MILLIS);
         }
         heardAt.put(node, now);
-        if (suspectUntil.get(node) - now <= MEMORY_MILLIS - LAST_WORDS_MILLIS) {
+        if (now >= lastWordsUntil.get(node)) {
             suspectUntil.remove(node);
         }
         noteLocks(node, frame.getLockCutoff());
@@ -75,6 +76,12 @@ public final class Peers {
     /** It did not answer: try others first for a while. */
     public void suspect(int node, long now) {
         suspectUntil.put(node, now + MEMORY_MILLIS);
+    }
+
+    /** As {@link #suspect}, for a node whose process seems to have ended. */
+    public void suspectDead(int node, long now) {
+        suspect(node, now);
+        lastWordsUntil.put(node, now + LAST_WORDS_MILLIS);
     }
 
     public boolean isSuspect(int node, long now) {
