@@ -31,3 +31,12 @@ had left. But the table can't take the parent's new voters before the split, nor
 | **Let a new bucket's leader report before it has committed** | What it has applied is committed in any case. |
 
 With the fix the seed passed, but its course had changed before the deadlock formed, so that proved nothing. Switched on only after 30 s, the fix ended the deadlock itself.
+
+## A fix that broke something else
+
+A dead node's last frame could arrive after its reset and clear it of suspicion, so for 50 ms after a suspicion no frame cleared it. But a node also suspects a
+control leader that has left three reports unanswered. If that leader answered the fourth within 50 ms, it stayed suspect, the reports went to other nodes, and the sender was called
+flapping. The suite's 300 seeds passed; about one seed in 7,700 failed. The 50 ms now apply only to the news of a death, and the next 100,000 seeds all passed.
+
+Two failures on the way were not cured, and later builds' seeds take other courses. In one, a move of a bucket with a long history at 30 KB a second was given up
+and restarted elsewhere until the run's patience ended. In the other, a drain and a hasty removal left the oracle on a node that was not up. We did not find that one's cause.
