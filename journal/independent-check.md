@@ -413,7 +413,8 @@ a client whose native library can't load; `lag-large`, `clocks`, `reopen`, `chao
 
 # The fourth check
 
-A model that wrote none of the system checked 0.2.0 from outside, through the public client and commands. No run gave a wrong answer, lost a commit or a notification, or hung, and no node ended by itself.
+A model that wrote none of the system checked 0.2.0 from outside, through the public client and commands. No run gave a wrong answer or lost a commit or a notification, and no node ended by itself.
+The last build checked was 8d1a734. Once [a lost machine](#a-machine-that-was-really-lost) left buckets waiting for an operator, as the manual says they will.
 
 ## How it was done
 
@@ -438,7 +439,7 @@ journal/independent-check/check.py /var/tmp/run 10 --doctor
 | Observers: none lost, none twice, no overlap | Each run lists its key's receipts and adds one. The last change of each key must have a run that saw it, no key more runs than changes, and each run must see the one before. Most keys change once or twice, a third by triggers. Runs throw, dawdle for up to 4 s and are killed. `awaitIdle` comes before the closing scan. |
 | Scans in parts add up, also with `after` and filters | Up to 9 parts through different `Store`s, each cut short and resumed, are checked as one scan. |
 | A hold keeps its snapshot | Those scans begin 15 to 30 s after their hold. Other open snapshots may have helped to keep it. |
-| A backup is one snapshot, with its pending notifications | Backups by the command and by the nodes, under load, are restored into three new nodes, of which one is killed meanwhile. Their scan is checked at the backup's timestamp, and their timestamps must be above it. |
+| A backup is one snapshot, with its pending notifications | Backups by the command and by the nodes, under load, are restored into three new nodes, of which one is killed meanwhile (in the later runs of `faults.py`). One was cut short by a crash of all nodes, and resumed. Their scan is checked at the backup's timestamp, and their timestamps must be above it. |
 | `outcome` is final, and refuses cut or foreign handles | Every unknown or abandoned commit is settled through a second `Store`, and reads must agree. |
 | An upgrade node by node, with old clients | `upgrade` from 0.1.0, with old and new clients on the same keys. |
 
@@ -458,28 +459,51 @@ Four bugs of `simulator/plants` were built into real nodes and clients. Two slip
 
 ## Its runs
 
-Each run had a virtual machine of 8 cores, unless it says otherwise. All passed. Commits leave out the observers' runs.
+Each run had a virtual machine of 8 cores, unless it says otherwise. All passed. Commits leave out the observers' runs, and faults on several machines the killed workers.
 
 | build | scenario | faults | commits | observers' runs | values and absences checked |
 |---|---|--:|--:|--:|--:|
-| ee0fe44 | `all`, 200 s | 18 | 98,831 | 34,007 | 3,842,068 |
+| ee0fe44 | `all`, 200 s | 17 | 98,831 | 34,007 | 3,842,068 |
 | ee0fe44 | `leases` with the default lease, 200 s | 18 | 97,217 | 34,550 | 3,912,137 |
-| ee0fe44 | `all-power`, 200 s | 18 | 46,037 | 21,237 | 2,257,375 |
+| ee0fe44 | `all-power`, 200 s | 16 | 46,037 | 21,237 | 2,257,375 |
 | ee0fe44 | Six machines, 6 min | 12 | 104,167 | 48,838 | 6,012,262 |
-| 72f6f9a | `all`, 330 s | 29 | 119,783 | 48,083 | 5,704,866 |
-| 72f6f9a | `all`, 330 s | 28 | 121,316 | 49,293 | 5,243,717 |
+| 72f6f9a | `all`, 330 s | 28 | 119,783 | 48,083 | 5,704,866 |
+| 72f6f9a | `all`, 330 s | 27 | 121,316 | 49,293 | 5,243,717 |
 | 72f6f9a | `upgrade`, 450 s | 37 | 165,299 | 0 | 4,952,489 |
 | 72f6f9a | `emptied`, 130 s | 5 | 19,572 | 10,092 | 813,335 |
 | 72f6f9a | `leases`, 240 s | 24 | 70,153 | 26,799 | 1,910,174 |
-| 72f6f9a | `all-power`, 240 s | 29 | 54,704 | 26,387 | 2,364,556 |
-| | **all** | 218 | 897,079 | 299,286 | 37,012,979 |
+| 72f6f9a | `all-power`, 240 s | 26 | 54,704 | 26,387 | 2,364,556 |
+| 58bf08f | `all`, 270 s | 24 | 77,376 | 33,749 | 3,165,438 |
+| 58bf08f | `all`, 200 s, on 6 cores of a busy machine | 11 | 22,538 | 13,123 | 1,051,717 |
+| 58bf08f | `leases`, 270 s | 28 | 95,705 | 35,274 | 3,072,626 |
+| 58bf08f | `all-power`, 270 s | 29 | 69,739 | 29,679 | 3,047,191 |
+| 58bf08f | `emptied`, 270 s | 9 | 30,615 | 15,118 | 1,454,517 |
+| 58bf08f | `faults`, 270 s | 18 | 103,304 | 0 | 2,810,220 |
+| 58bf08f | `upgrade`, about 280 s | 26 | 124,792 | 0 | 3,366,144 |
+| 58bf08f | Six machines, 6 min | 17 | 98,262 | 47,907 | 4,384,327 |
+| 8d1a734 | `all`, 360 s | 31 | 105,233 | 45,538 | 4,843,820 |
+| 8d1a734 | `leases`, 360 s | 37 | 118,780 | 40,594 | 3,817,632 |
+| 8d1a734 | `all-power`, 360 s | 37 | 59,472 | 29,659 | 2,784,791 |
+| 8d1a734 | Six machines, 6 min, with [one lost](#a-machine-that-was-really-lost) | 17 | 17,153 | 8,042 | 499,142 |
+| 8d1a734 | Four machines, three of them nodes, 2 min | 8 | 38,158 | 17,320 | 1,326,584 |
+| | **all** | 502 | 1,858,206 | 615,289 | 72,637,128 |
 
 The six machines were five of 2 cores for the nodes and one for the recorders, without TLS. They had power losses on one node and on all, partitions one way
 and both, among nodes and from the clients, pauses, SIGTERM and an emptied disk. A worker was killed every 35 s.
 
-Not checked: speed and scale; TLS and roles; S3; `recover`; `--skip-unavailable`; `--resume`, since no backup was interrupted; the end of a hold; observers' backlogs on disk,
+Not checked: speed and scale; TLS and roles; S3; `recover` with no survivor or of the oracle; `--skip-unavailable`; `restore --resume`; the end of a hold; observers' backlogs on disk,
 `drop` and the combiner; relays and five replicas; full, stuck or damaged disks; two old disks, which are beyond the promise; long keys; and how long a failover takes.
 Reads of old snapshots and holds kept the safe point tens of seconds back, so few reads met it.
+
+Not repeated on 8d1a734, which differs from 58bf08f in how a node comes to trust a slow peer again: `emptied`, `faults` and `upgrade`.
+
+## A machine that was really lost
+
+About 35 s into the last schedule on six machines, the host took node 1's machine away. The schedule went on: it restarted the others and emptied node 5's disk.
+So 20 of 32 buckets waited, for up to eight minutes, 7 under the restart rule and 13 for a lost majority. `status` named both causes and the ways out, and a backup failed with the reason.
+
+After `node trust` on three nodes, `recover --accept-loss` took 10 s. It rebuilt the 13 buckets and rolled back 7 transactions. The cluster became healthy, the
+backup ended at a later attempt, and the whole record passed: nothing acknowledged was lost, and no notification. The run on four machines was added because this one had so little load.
 
 ## The tests that were changed for 0.2.0
 
