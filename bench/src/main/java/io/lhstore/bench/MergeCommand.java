@@ -70,13 +70,17 @@ final class MergeCommand extends ReportingCommand {
         var audit = new CrawlAudit(first.data(), checks);
         files.forEach(
                 file -> audit.include(Objects.requireNonNull(file.commits()).ledgers()));
-        if (offline) {
-            audit.checkChains();
-        } else {
-            try (Clients clients = Clients.connect(1, cluster::connect)) {
-                audit.checkAgainst(clients, true);
+        // A commit whose outcome is unknown is in no ledger, and would pass for a gap.
+        boolean complete =
+                files.stream().allMatch(file -> file.report().verdict().unsettled() == 0);
+        return checks.after(() -> {
+            if (offline) {
+                audit.checkChains(complete);
+            } else {
+                try (Clients clients = Clients.connect(1, cluster::connect)) {
+                    audit.checkAgainst(clients, complete);
+                }
             }
-        }
-        return checks.verdict();
+        });
     }
 }

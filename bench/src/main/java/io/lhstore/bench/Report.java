@@ -22,7 +22,7 @@ record Report(String workload, long seed, Measurement measurement, Verdict verdi
         if (!verdict.passed()) {
             return CHECK_FAILED;
         }
-        return measurement.total().failed() > 0 ? UNAVAILABLE : 0;
+        return measurement.total().failed() > 0 || verdict.unaudited() != null ? UNAVAILABLE : 0;
     }
 
     private ObjectNode toJson() {

@@ -15,6 +15,7 @@ import io.lhstore.bench.workload.Index;
 import io.lhstore.bench.workload.Read;
 import io.lhstore.bench.workload.Shard;
 import io.lhstore.bench.workload.Stamps;
+import io.lhstore.bench.workload.Verdict;
 import io.lhstore.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -121,7 +122,8 @@ abstract class WorkloadCommand extends ReportingCommand {
                 measurement = found.best().map(RateSearch.Trial::measurement).orElse(found.peak());
             }
             progress(clients.traffic());
-            var report = new Report(spec.name(), seed, measurement, workload.audit(shard.count() == 1));
+            Verdict verdict = workload.checks().after(() -> workload.audit(shard.count() == 1));
+            var report = new Report(spec.name(), seed, measurement, verdict);
             if (resultFile != null) {
                 ResultFile.of(report, shard, workload, resultEvery).write(resultFile);
             }

@@ -62,6 +62,11 @@ public final class Bank implements Workload {
     }
 
     @Override
+    public Checks checks() {
+        return checks;
+    }
+
+    @Override
     public Verdict audit(boolean alone) {
         checks.settle();
         Map<Key, byte[]> balances = checkTotal(0);

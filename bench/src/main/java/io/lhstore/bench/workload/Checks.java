@@ -1,5 +1,6 @@
 package io.lhstore.bench.workload;
 
+import io.lhstore.client.StoreException;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -8,6 +9,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Counts checks from many threads. A wrong answer is recorded, not thrown, so that no retry can swallow it. */
 public final class Checks {
@@ -46,12 +48,27 @@ public final class Checks {
     }
 
     void settle() {
-        for (Runnable next; (next = unsettled.poll()) != null; settled++) {
+        for (Runnable next; (next = unsettled.peek()) != null; settled++) {
             next.run();
+            unsettled.remove();
+        }
+    }
+
+    /** Runs a closing audit. If the cluster does not let it finish, the checks so far still count. */
+    public Verdict after(Runnable audit) {
+        try {
+            audit.run();
+            return verdict();
+        } catch (StoreException e) {
+            return verdict(String.valueOf(e.getMessage()));
         }
     }
 
     public Verdict verdict() {
-        return new Verdict(checks.sum(), wrong.get(), List.copyOf(examples), settled);
+        return verdict(null);
+    }
+
+    private Verdict verdict(@Nullable String unaudited) {
+        return new Verdict(checks.sum(), wrong.get(), List.copyOf(examples), settled, unsettled.size(), unaudited);
     }
 }

@@ -61,6 +61,11 @@ public final class Crawl implements Workload {
     }
 
     @Override
+    public Checks checks() {
+        return checks;
+    }
+
+    @Override
     public Verdict audit(boolean alone) {
         checks.settle();
         audit.checkAgainst(target, alone);

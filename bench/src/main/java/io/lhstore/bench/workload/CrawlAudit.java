@@ -59,10 +59,10 @@ public final class CrawlAudit {
     }
 
     /** The checks that need no store, for the commits of all generators together. */
-    public void checkChains() {
-        pages.checkChains(true, data::page, checks);
-        policies.checkChains(true, data::policy, checks);
-        scores.checkChains(true, data::score, checks);
+    public void checkChains(boolean complete) {
+        pages.checkChains(complete, data::page, checks);
+        policies.checkChains(complete, data::policy, checks);
+        scores.checkChains(complete, data::score, checks);
     }
 
     /** Checks the chains, and that the store has their ends. With other writers about, it may have later versions. */

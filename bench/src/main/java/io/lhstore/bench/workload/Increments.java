@@ -40,6 +40,11 @@ public final class Increments implements Workload {
     }
 
     @Override
+    public Checks checks() {
+        return checks;
+    }
+
+    @Override
     public Verdict audit(boolean alone) {
         checks.settle();
         check(counters.getFirst(), alone);

@@ -106,6 +106,11 @@ public final class Index implements Workload {
 
     /** A run that was lost, or that committed twice, shows in the counts. */
     @Override
+    public Checks checks() {
+        return checks;
+    }
+
+    @Override
     public Verdict audit(boolean alone) {
         checks.settle();
         Observers observers = clients.store(0).observers();

@@ -52,6 +52,11 @@ public final class Read implements Workload {
     }
 
     @Override
+    public Checks checks() {
+        return checks;
+    }
+
+    @Override
     public Verdict audit(boolean alone) {
         return checks.verdict();
     }

@@ -93,6 +93,11 @@ public final class Stamps implements Workload {
     }
 
     @Override
+    public Checks checks() {
+        return checks;
+    }
+
+    @Override
     public Verdict audit(boolean alone) {
         Runs.checkDistinct(received.stream().map(Received::close).toList(), checks);
         return checks.verdict();

@@ -8,6 +8,9 @@ public interface Workload extends Operation {
     /** Writes this shard's part of the starting data unless it is there, and waits for the other shards' parts. */
     void load(Shard shard, Consumer<String> progress);
 
+    /** Those of every answer so far. */
+    Checks checks();
+
     /**
      * Settles unknown outcomes and checks the invariants, once no operation is running.
      *
