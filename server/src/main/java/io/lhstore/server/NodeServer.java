@@ -136,7 +136,6 @@ final class NodeServer {
         loop.scheduleWithFixedDelay(() -> loop.guard(tick), period, period, TimeUnit.MILLISECONDS);
 
         LiveProcess process = new LiveProcess(metrics, network::caller);
-        node.setProcess(process);
         loop.scheduleWithFixedDelay(process::mark, 0, LiveProcess.MARK_SECONDS, TimeUnit.SECONDS);
         network.whenPeerLost(node::lost);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> handOver(node), "lhstore-leave"));
@@ -147,7 +146,7 @@ final class NodeServer {
                 ThreadPriority.BACKGROUND.threads("lhstore-errand"));
         loop.scheduleWithFixedDelay(errands::sweep, 1, 1, TimeUnit.SECONDS);
         ProcessSurroundings surroundings =
-                new ProcessSurroundings(errands, config.network().tls());
+                new ProcessSurroundings(process, errands, config.network().tls());
         node.surroundWith(surroundings);
         Monitor monitor = new Monitor(
                 metrics,

@@ -1,9 +1,11 @@
 package io.lhstore.server;
 
 import io.lhstore.backup.NodeErrands;
-import io.lhstore.core.node.Surroundings;
+import io.lhstore.core.io.Surroundings;
+import io.lhstore.protocol.wire.Activity;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.server.monitor.LiveProcess;
 import io.lhstore.transport.Tls;
 import java.time.Duration;
 import java.time.Instant;
@@ -13,8 +15,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** What a real node's process adds to the node: errands, and a watch on the certificates. */
-record ProcessSurroundings(NodeErrands errands, @Nullable Tls tls) implements Surroundings {
+/** What a real node's process adds to the node: its figures, errands, and a watch on the certificates. */
+record ProcessSurroundings(
+        LiveProcess process, NodeErrands errands, @Nullable Tls tls) implements Surroundings {
     private static final Duration NOTICE = Duration.ofDays(30);
 
     @Override
@@ -36,6 +39,26 @@ record ProcessSurroundings(NodeErrands errands, @Nullable Tls tls) implements Su
                     .ifPresent(end -> warnings.add("a caller's certificate expires at " + end + ": renew it"));
         }
         return warnings;
+    }
+
+    @Override
+    public Activity.Load load() {
+        return process.load();
+    }
+
+    @Override
+    public long busyMicros() {
+        return process.busyMicros();
+    }
+
+    @Override
+    public Segments segments() {
+        return process.segments();
+    }
+
+    @Override
+    public String caller(long connection) {
+        return process.caller(connection);
     }
 
     Map<String, Long> metrics() {

@@ -65,7 +65,7 @@ final class Activities {
                 .setReads(context.hotRows.reads().rates(most))
                 .setWrites(context.hotRows.writes().rates(most))
                 .setConflicts(context.hotRows.conflicts().rates(most))
-                .setLoad(context.process.load());
+                .setLoad(context.surroundings.load());
         replicas.all().stream()
                 .filter(replica -> Groups.isBucket(replica.group()) && replica.service() != null)
                 .sorted(Comparator.comparingLong(Replica::bytes).reversed())
@@ -78,7 +78,7 @@ final class Activities {
                 .limit(most)
                 .forEach(open -> activity.addSnapshotsBuilder()
                         .setTimestamp(open.timestamp)
-                        .setClient(context.process.caller(open.connection)));
+                        .setClient(context.surroundings.caller(open.connection)));
         return activity.build();
     }
 }

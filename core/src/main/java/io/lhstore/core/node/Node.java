@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.control.ControlGroup;
 import io.lhstore.core.io.Environment;
-import io.lhstore.core.io.ProcessView;
+import io.lhstore.core.io.Surroundings;
 import io.lhstore.core.observe.Dispatcher;
 import io.lhstore.core.oracle.Oracle;
 import io.lhstore.core.oracle.OracleWatch;
@@ -53,7 +53,6 @@ public final class Node {
     private final CommitSearch commitSearch;
     private final Activities activities;
     private final LockMemory lockMemory;
-    private Surroundings surroundings = Surroundings.NONE;
 
     /**
      * Replays the log on the calling thread.
@@ -87,7 +86,7 @@ public final class Node {
     }
 
     public void surroundWith(Surroundings surroundings) {
-        this.surroundings = surroundings;
+        context.surroundings = surroundings;
     }
 
     /** From a client or a peer. Answers to a client go to the same connection number. */
@@ -171,10 +170,6 @@ public final class Node {
         context.outbox.flush(this::sign);
     }
 
-    public void setProcess(ProcessView process) {
-        context.process = process;
-    }
-
     public NodeInfo inspect(Request.Inspect what) {
         NodeInfo.Builder info = NodeInfo.newBuilder()
                 .setMember(membership.self())
@@ -186,7 +181,7 @@ public final class Node {
                 .setLogBytes(checkpoints.logBytes())
                 .setSafePoint(context.safePoint())
                 .putAllCounters(context.counters.byName());
-        info.getConditionBuilder().addAllWarnings(surroundings.warnings());
+        info.getConditionBuilder().addAllWarnings(context.surroundings.warnings());
         Inspection.describe(replicas, what, info);
         if (what.getActivity() != 0) {
             info.setActivity(activities.describe(what.getActivity()));
@@ -253,7 +248,7 @@ public final class Node {
             case PING -> Response.newBuilder();
             case INSPECT -> Response.newBuilder().setInfo(inspect(request.getInspect()));
             case INIT -> init(request.getAdmin().getInit());
-            case ERRAND -> surroundings.run(request.getAdmin().getErrand());
+            case ERRAND -> context.surroundings.run(request.getAdmin().getErrand());
             case FETCH_TABLE -> Response.newBuilder().setTable(membership.tables.forClient(request.getFetchTable()));
             case REBUILD -> rebuild(request);
             case FIND_COMMITS ->

@@ -1,6 +1,6 @@
 package io.lhstore.core.node;
 
-import io.lhstore.core.io.ProcessView;
+import io.lhstore.core.io.Surroundings;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
@@ -99,7 +99,7 @@ final class Probes {
                 .setProbesAnswered(answered)
                 .setStalledMillis(stalledMillis)
                 .setWarming(context.now() < WARM_UP_MILLIS);
-        ProcessView.Segments segments = context.process.segments();
+        Surroundings.Segments segments = context.surroundings.segments();
         vitals.setSegments((int) segments.sent()).setResentSegments((int) segments.resent());
         lags.values().forEach(vitals::addLags);
         lags.clear();

@@ -1,7 +1,7 @@
 package io.lhstore.core.runtime;
 
 import io.lhstore.core.io.Environment;
-import io.lhstore.core.io.ProcessView;
+import io.lhstore.core.io.Surroundings;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.wire.LogRecord;
@@ -18,7 +18,7 @@ public final class Context extends PeerContext {
     public final SharedRows rows;
     public final SharedSpill spill;
 
-    public ProcessView process = ProcessView.NONE;
+    public Surroundings surroundings = Surroundings.NONE;
 
     private long safePoint;
 

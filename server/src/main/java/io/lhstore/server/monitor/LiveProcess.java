@@ -1,6 +1,6 @@
 package io.lhstore.server.monitor;
 
-import io.lhstore.core.io.ProcessView;
+import io.lhstore.core.io.Surroundings.Segments;
 import io.lhstore.protocol.wire.Activity;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBucket;
 import io.prometheus.metrics.model.snapshots.Unit;
@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import java.util.function.LongFunction;
 
 /** Lends a node its process's metrics and its clients' addresses. For the node's own thread. */
-public final class LiveProcess implements ProcessView {
+public final class LiveProcess {
     /** How often {@link #mark} is to be called. */
     public static final int MARK_SECONDS = 2;
 
@@ -33,7 +33,6 @@ public final class LiveProcess implements ProcessView {
         last = new Mark(System.nanoTime(), metrics.busySeconds());
     }
 
-    @Override
     public Activity.Load load() {
         SortedMap<Double, Long> counts = new TreeMap<>();
         for (var operation : metrics.requestTimes().getDataPoints()) {
@@ -49,12 +48,14 @@ public final class LiveProcess implements ProcessView {
                 .build();
     }
 
-    @Override
+    public long busyMicros() {
+        return (long) (metrics.busySeconds() * 1e6);
+    }
+
     public Segments segments() {
         return tcp.sinceLastRead();
     }
 
-    @Override
     public String caller(long connection) {
         return callers.apply(connection);
     }

@@ -1,6 +1,6 @@
 package io.lhstore.server.monitor;
 
-import io.lhstore.core.io.ProcessView.Segments;
+import io.lhstore.core.io.Surroundings.Segments;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

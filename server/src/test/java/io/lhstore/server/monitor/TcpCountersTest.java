@@ -2,7 +2,7 @@ package io.lhstore.server.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lhstore.core.io.ProcessView.Segments;
+import io.lhstore.core.io.Surroundings.Segments;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

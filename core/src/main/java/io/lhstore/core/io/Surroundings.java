@@ -1,0 +1,46 @@
+package io.lhstore.core.io;
+
+import io.lhstore.protocol.wire.Activity;
+import io.lhstore.protocol.wire.Errand;
+import io.lhstore.protocol.wire.Response;
+import java.util.List;
+
+/**
+ * What only the process around a node knows, or can do for it. It is asked on the node's thread, and must not block.
+ * The defaults are those of a simulated node.
+ */
+public interface Surroundings {
+    /** The TCP segments that were sent, and those of them that had to be sent again. */
+    record Segments(long sent, long resent) {}
+
+    Surroundings NONE = new Surroundings() {};
+
+    /** Starts the errand unless it has been started, and says how far it is. */
+    default Response.Builder run(Errand errand) {
+        return Response.newBuilder().setCode(Response.Code.UNSUPPORTED);
+    }
+
+    /** What will stop the node or its clients unless somebody acts. */
+    default List<String> warnings() {
+        return List.of();
+    }
+
+    default Activity.Load load() {
+        return Activity.Load.getDefaultInstance();
+    }
+
+    /** For how long the node's thread has been at work since it started, or has had work and no processor. */
+    default long busyMicros() {
+        return 0;
+    }
+
+    /** Since the last call. */
+    default Segments segments() {
+        return new Segments(0, 0);
+    }
+
+    /** The address of the client on this connection. */
+    default String caller(long connection) {
+        return "connection " + connection;
+    }
+}
