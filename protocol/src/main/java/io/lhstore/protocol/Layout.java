@@ -1,5 +1,6 @@
 package io.lhstore.protocol;
 
+import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.protocol.wire.ObserverSet;
@@ -75,8 +76,11 @@ public final class Layout {
 
     /** One page of what a copy at that version lacks, for {@link TablePages}, with at most so many placements. */
     public Table page(long version, int page, int most) {
-        Function<Long, Table> make = since ->
-                delta(since, Math.max(0, page), Math.min(FEW, most / 2), most).build();
+        Function<Long, Table> make = since -> {
+            Table.Builder delta = delta(since, Math.max(0, page), Math.min(FEW, most / 2), most);
+            delta.getJobsBuilderList().forEach(job -> job.getProgressBuilder().clearCheckpoint());
+            return delta.build();
+        };
         boolean recent = version > 0 && version <= version() && version() - version <= CACHED_DELTAS;
         return recent && page == 0 ? deltas.computeIfAbsent(version, make) : make.apply(version);
     }
@@ -134,6 +138,11 @@ public final class Layout {
 
     public List<NamedHold> holds() {
         return header.getHoldsList();
+    }
+
+    /** Oldest first. */
+    public List<ClusterJob> jobs() {
+        return header.getJobsList();
     }
 
     public Parameters parameters() {

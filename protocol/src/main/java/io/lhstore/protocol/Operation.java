@@ -33,6 +33,7 @@ public enum Operation {
     ENLIST(Target.CONTROL, Stage.READ, Access.CLIENT, 2, Validation::enlist),
     REMOVE(Target.CONTROL, Stage.OTHER, Access.ADMIN, 1, Validation::none),
 
+    JOB(Target.CONTROL, Stage.OTHER, Access.ADMIN, 3, Validation::none),
     CONFIGURE(Target.CONTROL, Stage.OTHER, Access.ADMIN, 2, Validation::configure),
     /** Its answer confirms all that went before it on the connection. */
     PING(Target.NODE, Stage.FINISH, Access.CLIENT, 1, Validation::none),
@@ -135,6 +136,7 @@ public enum Operation {
             case ADVANCE_ORACLE -> ADVANCE_ORACLE;
             case HOLD -> admin.getHold().getName().isEmpty() ? LIST_HOLDS : HOLD;
             case ERRAND -> ERRAND;
+            case JOB -> JOB;
             case ACTION_NOT_SET -> UNKNOWN;
         };
     }

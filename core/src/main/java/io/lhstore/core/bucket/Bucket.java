@@ -34,6 +34,7 @@ public final class Bucket implements Machine {
     private final List<LogPoint> splits;
     private final Pending pending;
     private final BucketListener listener;
+    private final Availability availability;
     private int level;
     private final long doubt;
     private long fence;
@@ -54,6 +55,7 @@ public final class Bucket implements Machine {
         splits = new ArrayList<>(image.getSplitsList());
         pending = new Pending(image.getPending(), range().first(), rows::change);
         listener = pending;
+        availability = new Availability(image);
         image.getLocksList().forEach(this::lock);
     }
 
@@ -86,6 +88,10 @@ public final class Bucket implements Machine {
 
     public Pending pending() {
         return pending;
+    }
+
+    public Availability availability() {
+        return availability;
     }
 
     public long lockBytes() {
@@ -226,7 +232,8 @@ public final class Bucket implements Machine {
     }
 
     private BucketState.Builder image() {
-        return BucketState.newBuilder()
+        return availability
+                .save(BucketState.newBuilder())
                 .setLevel(level)
                 .setFence(fence)
                 .setDoubt(doubt)

@@ -36,6 +36,11 @@ final class Inspection {
                     info.setLeaderCount(info.getLeaderCount() + 1)
                             .setLockCount(info.getLockCount() + bucket.locks().size());
                 }
+                if (leads && bucket.availability().isClosed()) {
+                    info.addClosedBuilder()
+                            .setFirst(bucket.range().first())
+                            .setLast(bucket.range().last());
+                }
             }
             NodeInfo.Replica described = describe(replica, machine);
             if (what.getAllReplicas()

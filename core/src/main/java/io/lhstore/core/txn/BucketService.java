@@ -21,6 +21,7 @@ public final class BucketService implements Service {
     private final int number;
     private final Context context;
     private final Cells cells;
+    private final Gate gate;
     private final Lease lease;
     private final ReadMarks marks;
     private final BucketJobs jobs;
@@ -36,6 +37,7 @@ public final class BucketService implements Service {
         number = bucket.number();
         context = tenure.context();
         cells = new Cells(bucket, tenure, shared.writes);
+        gate = new Gate(number, bucket.availability(), context);
         lease = new Lease(bucket, tenure, cells.proposals, shared.oracle);
         marks = new ReadMarks(shared.reads, lease);
         jobs = new BucketJobs(bucket, tenure, shared.dispatcher, command -> cells.proposals.add(command, null));
@@ -51,7 +53,7 @@ public final class BucketService implements Service {
     @Override
     public void serve(Call call) {
         Request request = call.request();
-        if (loads.holdsUp(call)) {
+        if (gate.refuses(call) || loads.holdsUp(call)) {
             return;
         }
         if ((request.hasGet() || request.hasScan()) && SafePoint.refuses(call, context.safePoint(), context)) {

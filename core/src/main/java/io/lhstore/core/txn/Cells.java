@@ -88,6 +88,11 @@ final class Cells {
         return fence;
     }
 
+    /** The rows may lack the versions and markers of a transaction that started below this. */
+    long oldest() {
+        return Math.max(context.safePoint(), bucket.availability().horizon());
+    }
+
     long doubt() {
         return bucket.doubt();
     }

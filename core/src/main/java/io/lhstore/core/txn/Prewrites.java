@@ -106,7 +106,7 @@ final class Prewrites {
         long start = request.getTimestamp();
         if (cell.isLockedBy(start)) {
             acknowledge(call, cell.lockBatch);
-        } else if (SafePoint.refuses(call, Math.max(cells.fence(), context.safePoint()), context)) {
+        } else if (SafePoint.refuses(call, Math.max(cells.fence(), cells.oldest()), context)) {
             return;
         } else if (conflictsInMemory(cell, request)) {
             cells.want(cell);

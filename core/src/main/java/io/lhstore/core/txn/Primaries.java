@@ -82,7 +82,7 @@ final class Primaries {
                     tell(call, Batch.PAST, outcome);
                 }
             });
-        } else if (!SafePoint.refuses(call, context.safePoint(), context) && !refusesInDoubt(call)) {
+        } else if (!SafePoint.refuses(call, cells.oldest(), context) && !refusesInDoubt(call)) {
             decideAbsent(call, cell, mayWait);
         }
     }

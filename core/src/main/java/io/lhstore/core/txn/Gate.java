@@ -1,0 +1,54 @@
+package io.lhstore.core.txn;
+
+import io.lhstore.core.bucket.Availability;
+import io.lhstore.core.runtime.Call;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Operation;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.protocol.wire.RestoreStep;
+
+/** Refuses the reads and prewrites that a bucket's rows can't answer for. What ends a transaction always passes. */
+final class Gate {
+    private final int bucket;
+    private final Availability availability;
+    private final Context context;
+    private boolean shut;
+
+    Gate(int bucket, Availability availability, Context context) {
+        this.bucket = bucket;
+        this.availability = availability;
+        this.context = context;
+    }
+
+    /** For the rest of the tenure, whatever the log says so far. */
+    void shut() {
+        shut = true;
+    }
+
+    /** If true, the call has been answered. */
+    boolean refuses(Call call) {
+        boolean closed = shut || availability.isClosed();
+        if (!closed && availability.horizon() == 0) {
+            return false;
+        }
+        Request request = call.request();
+        boolean reads = request.hasAskBacklog()
+                ? request.getAskBacklog().getList()
+                : Operation.of(request).stage() == Operation.Stage.READ;
+        if (closed && (reads || request.hasPrewrite())) {
+            call.reply(Code.RETRY, Groups.name(bucket) + reason());
+            return true;
+        }
+        // A turn's timestamp is only its place in a queue.
+        return reads && !request.hasTurn() && SafePoint.refuses(call, availability.horizon(), context);
+    }
+
+    private String reason() {
+        return shut || availability.step().getKind() == RestoreStep.Kind.CLOSED
+                ? " serves no keys until its restore is whole: `lhstore status` shows how far that is"
+                : " has lost its data: fill it with `lhstore recover --accept-loss --backup PLACE`, or open it with"
+                        + " `lhstore recover --open-empty`";
+    }
+}
