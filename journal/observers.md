@@ -92,3 +92,24 @@ About one run in 8,000 failed.
   until the parent's has arrived, and they took every slot. Groups now queue for the slots.
 - One was the check's own mistake. A run had read a secondary's decided value from a leader that then lost that entry, so the lock was committed again after the run, and notified. That is two
   runs for two writes. The check now goes by the order in which the bucket applied them.
+
+## A dropped combiner
+
+Dropping an observer drops its notifications, and a fold lists only the one-second slot that it is told of. So additions that were queued
+at the drop stayed in their rows for ever: 100 of 200 acknowledged ones were counted.
+
+| option | outcome |
+|---|---|
+| Refuse the drop while something is pending | Not built. The control group decides a drop, and can't stop a bucket from committing one more addition. |
+| Every fold lists its whole queue | Not built. Each fold would step over all the deletions within the retention time, which is what slots avoid. |
+| Find the queues by a scan for their row prefix | Not built. Rows are hashed, so that reads the whole file at each start of a worker. |
+| `define` and `run` look at the head of each queue, and trigger a notice with an empty slot | Chosen. An empty slot is a prefix of every column, so the fold of 0.2.0 handles it unchanged. Two folds of one record conflict on its deletion. |
+
+Users may disagree about the number of queues, so the largest is recorded in a row. An adder that finds it too small raises it in the same
+transaction as its addition. It must not believe its own uncommitted write, hence the writer's timestamp in the value.
+
+## A deadline for a run
+
+A worker renewed the ticket of a hung run for ever. The worker now ends the run, and not the node: only the worker can also give up the
+snapshot, which held back clean-up. The run's place is freed although its thread may never return. Otherwise one key that hangs its
+function would take every place of every worker in turn, and stop the observer. The cost is a thread for each try, if the function ignores interrupts.

@@ -22,6 +22,9 @@ import java.util.stream.Stream;
  * }</pre>
  */
 public interface Observers {
+    /** How long a run may take, unless {@link #run(String, int, Duration, BiConsumer)} is given another time. */
+    Duration DEFAULT_RUN_DEADLINE = Duration.ofMinutes(2);
+
     /**
      * Has every put or delete of a column that starts with the prefix notify this observer, whichever client makes it.
      * Returns once that holds in the whole cluster. Keys that exist already are not notified. To repeat a definition
@@ -49,7 +52,15 @@ public interface Observers {
      * @param concurrency how many runs this worker has in progress at most
      * @throws IllegalArgumentException if no observer has this name
      */
-    Worker run(String name, int concurrency, BiConsumer<Transaction, Key> function);
+    default Worker run(String name, int concurrency, BiConsumer<Transaction, Key> function) {
+        return run(name, concurrency, DEFAULT_RUN_DEADLINE, function);
+    }
+
+    /**
+     * The same with a deadline for each run, its reruns included. A run that passes it has failed: its transaction is
+     * rolled back unless its commit has begun, its thread is interrupted, and it no longer counts as in progress.
+     */
+    Worker run(String name, int concurrency, Duration deadline, BiConsumer<Transaction, Key> function);
 
     /** How many notifications are pending, those being run included. It is 0 for a name that is not defined. */
     long backlog(String name);
@@ -81,7 +92,7 @@ public interface Observers {
 
     /** One call of {@link #run}. */
     interface Worker extends AutoCloseable {
-        /** Gives back the work that has not begun, and waits for the runs in progress. */
+        /** Gives back the work that has not begun, and waits for the runs in progress, until their deadlines. */
         @Override
         void close();
     }

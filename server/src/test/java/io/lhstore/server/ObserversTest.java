@@ -1,6 +1,7 @@
 package io.lhstore.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -237,6 +238,57 @@ class ObserversTest {
             assertThat(snapshot.get(Key.of("leaf3"))).isEmpty();
             assertThat(snapshot.scan().map(entry -> entry.key().toString())).noneMatch(key -> key.contains("combiner"));
         }
+    }
+
+    @Test
+    void additionsOutliveADropOfTheirObserver() {
+        Combiner wide = new Combiner(store, "tally", 40);
+        Combiner narrow = new Combiner(store, "tally");
+        Map<Key, Long> ones = IntStream.range(0, 50).boxed().collect(toMap(i -> Key.of("tallied" + i), i -> 1L));
+        narrow.define();
+        // What this one records about its queues never commits.
+        try (Transaction tx = store.begin()) {
+            wide.add(tx, ones);
+            wide.add(tx, ones);
+        }
+        write(tx -> wide.add(tx, ones));
+
+        observers.drop("tally");
+        narrow.define();
+        assertThat(observers.backlog("tally")).isPositive();
+        observers.drop("tally");
+        observers.define("tally");
+        try (var worker = narrow.run(4)) {
+            observers.awaitIdle(PATIENCE);
+        }
+
+        try (Snapshot snapshot = store.snapshot()) {
+            assertThat(ones.keySet()).allMatch(key -> narrow.get(snapshot, key) == 1);
+        }
+        write(tx -> tx.delete(Key.of("combiner:tally:queues")));
+    }
+
+    @Test
+    void aHungRunLosesItsKeyAndItsTransactionAtTheDeadline() {
+        observers.define("count", "body");
+        Key key = Key.of("hung", "body");
+        write(tx -> tx.put(key, VALUE));
+        CompletableFuture<Transaction> hung = new CompletableFuture<>();
+        CompletableFuture<Void> release = new CompletableFuture<>();
+
+        try (var worker = observers.run("count", 1, Duration.ofSeconds(1), (tx, notified) -> {
+            countRun(tx, notified);
+            if (hung.complete(tx)) {
+                release.join();
+            }
+        })) {
+            observers.awaitIdle(Duration.ofSeconds(30));
+            assertThatThrownBy(() -> hung.join().get(key)).hasMessageContaining("has ended");
+        } finally {
+            release.complete(null);
+        }
+
+        assertThat(runs(key)).isEqualTo(1);
     }
 
     @Test

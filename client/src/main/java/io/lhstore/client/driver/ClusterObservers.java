@@ -107,14 +107,17 @@ public final class ClusterObservers implements Observers {
     }
 
     @Override
-    public Worker run(String name, int concurrency, BiConsumer<Transaction, Key> function) {
+    public Worker run(String name, int concurrency, Duration deadline, BiConsumer<Transaction, Key> function) {
+        if (TimeUnit.MILLISECONDS.convert(deadline) < 1) {
+            throw new IllegalArgumentException("the deadline of a run must be at least a millisecond");
+        }
         if (concurrency < 1) {
             throw new IllegalArgumentException("the concurrency must be at least 1");
         }
         if (definitions().stream().noneMatch(definition -> definition.name().equals(name))) {
             throw new IllegalArgumentException("no observer is named " + name + ": define it first");
         }
-        return new ObserverWorker(lanes, executor, name, concurrency, function);
+        return new ObserverWorker(lanes, executor, name, concurrency, deadline, function);
     }
 
     @Override

@@ -4,13 +4,19 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.Key;
 import io.lhstore.client.Observers;
 import io.lhstore.client.Transaction;
+import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.Backlogs;
 import io.lhstore.client.engine.Feed;
 import io.lhstore.protocol.Notices;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the user's function, on the user's executor, for each notice that a {@link Feed} brings. */
 final class ObserverWorker implements Observers.Worker {
@@ -19,15 +25,22 @@ final class ObserverWorker implements Observers.Worker {
     private final Executor executor;
     private final String observer;
     private final BiConsumer<Transaction, Key> function;
+    private final long deadlineMillis;
     private final Feed feed;
 
     ObserverWorker(
-            Lanes lanes, Executor executor, String observer, int concurrency, BiConsumer<Transaction, Key> function) {
+            Lanes lanes,
+            Executor executor,
+            String observer,
+            int concurrency,
+            Duration deadline,
+            BiConsumer<Transaction, Key> function) {
         this.lanes = lanes;
         this.driver = lanes.first();
         this.executor = executor;
         this.observer = observer;
         this.function = function;
+        deadlineMillis = TimeUnit.MILLISECONDS.convert(deadline);
         feed = driver.await(engine -> CompletableFuture.completedFuture(
                 new Feed(engine, observer, ThreadLocalRandom.current().nextLong(), concurrency, this::start)));
         driver.post(engine -> feed.start());
@@ -39,21 +52,69 @@ final class ObserverWorker implements Observers.Worker {
     }
 
     private CompletableFuture<?> start(ByteString notice) {
-        CompletableFuture<Void> run;
+        Run run = new Run(notice);
         try {
-            run = CompletableFuture.runAsync(() -> run(notice), executor);
+            executor.execute(run.task);
         } catch (RuntimeException refused) {
-            run = CompletableFuture.failedFuture(refused);
+            run.ended.completeExceptionally(refused);
         }
-        return run.whenCompleteAsync((done, failure) -> {}, onEngine -> driver.post(engine -> onEngine.run()));
+        // The time in the executor's queue counts: hung runs may have taken all of its threads.
+        return run.ended
+                .completeOnTimeout(false, deadlineMillis, TimeUnit.MILLISECONDS)
+                .thenAccept(inTime -> {
+                    if (!inTime) {
+                        run.abandon();
+                        throw new UnavailableException("the run passed its deadline of " + deadlineMillis + " ms");
+                    }
+                })
+                .whenCompleteAsync((done, failure) -> {}, onEngine -> driver.post(engine -> onEngine.run()));
     }
 
-    private void run(ByteString notice) {
-        Key own = Key.decode(notice);
-        Transaction committed = BlockingTransaction.transact(lanes.next(), tx -> {
+    private static Key subject(ByteString notice) {
+        return Key.decode(Notices.subject(notice));
+    }
+
+    private final class Run {
+        /** With whether it was in time. */
+        final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+
+        /** It interrupts its thread only while that is in this run. */
+        final FutureTask<Boolean> task = new FutureTask<>(this::run);
+
+        private final ByteString notice;
+        private volatile @Nullable Transaction attempt;
+
+        Run(ByteString notice) {
+            this.notice = notice;
+        }
+
+        /** A function that ignores the interrupt keeps its thread, but holds back neither its key nor clean-up. */
+        void abandon() {
+            Transaction open = attempt;
+            if (open != null) {
+                open.rollback();
+            }
+            task.cancel(true);
+        }
+
+        private boolean run() {
+            try {
+                // A function that rolled back has no commit timestamp, and has failed.
+                BlockingTransaction.transact(lanes.next(), this::handle).commitTimestamp();
+                return ended.complete(true);
+            } catch (Throwable failure) {
+                return ended.completeExceptionally(failure);
+            }
+        }
+
+        private Transaction handle(Transaction tx) {
+            attempt = tx;
+            if (ended.isDone()) {
+                throw new CancellationException();
+            }
+            Key own = Key.decode(notice);
             if (Notices.isPage(notice)) {
-                // A large backlog waits on the disk. It comes back as triggers, which find the keys wherever they are
-                // now.
+                // A large backlog waits on the disk. It comes back as triggers, which find the keys wherever they are.
                 tx.get(own)
                         .ifPresent(page ->
                                 Backlogs.noticesIn(page).forEach(spilled -> tx.trigger(observer, subject(spilled))));
@@ -63,12 +124,6 @@ final class ObserverWorker implements Observers.Worker {
                 function.accept(tx, subject(notice));
             }
             return tx;
-        });
-        // A function that rolled back has failed.
-        committed.commitTimestamp();
-    }
-
-    private static Key subject(ByteString notice) {
-        return Key.decode(Notices.subject(notice));
+        }
     }
 }

@@ -58,9 +58,15 @@ public final class Combiner {
         void changed(Transaction transaction, List<Change> changes);
     }
 
+    /** The most queues that anybody has used, and the start of the transaction that said so. */
+    private record Width(int queues, long writer) {}
+
     private final Store store;
     private final String name;
     private final int queues;
+
+    /** Set once a committed transaction is known to have recorded that there are as many queues as this one uses. */
+    private volatile boolean recorded;
 
     /** With 4 queues. The name is that of its observer. */
     public Combiner(Store store, String name) {
@@ -80,9 +86,17 @@ public final class Combiner {
         this.queues = queues;
     }
 
-    /** Defines its observer, as {@link Observers#define(String)} does. */
+    /**
+     * Defines its observer, as {@link Observers#define(String)} does. Additions that were queued when the observer was
+     * dropped are folded after all.
+     */
     public void define() {
         store.observers().define(name);
+        store.transact(transaction -> {
+            recordWidth(transaction);
+            return null;
+        });
+        notifyOfQueued();
     }
 
     /** Adds if and when the transaction commits. */
@@ -92,6 +106,7 @@ public final class Combiner {
 
     /** Costs one write for each queue that the keys belong to, so it is cheaper than adding one by one. */
     public void add(Transaction transaction, Map<Key, Long> amounts) {
+        recordWidth(transaction);
         Map<Integer, ByteArrayOutputStream> records = new HashMap<>();
         amounts.forEach((key, amount) -> {
             int queue = (int) Long.remainderUnsigned(Keys.hash(key.encoded()), queues);
@@ -117,11 +132,17 @@ public final class Combiner {
 
     /** Folds until the worker is closed, and tells the listener. If that throws, the fold is tried again later. */
     public Observers.Worker run(int concurrency, Listener listener) {
+        notifyOfQueued();
         Map<Key, Lock> turns = new ConcurrentHashMap<>();
         return store.observers().run(name, concurrency, (transaction, slot) -> {
             // Two slots of a queue share their busiest keys, so of two folds at once, one would be wasted.
             Lock turn = turns.computeIfAbsent(Key.of(slot.row()), queue -> new ReentrantLock(true));
-            turn.lock();
+            try {
+                turn.lockInterruptibly();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new IllegalStateException("interrupted behind another fold of its queue", e);
+            }
             try {
                 fold(transaction, slot, listener);
                 transaction.commit();
@@ -131,8 +152,50 @@ public final class Combiner {
         });
     }
 
+    /** To drop an observer drops its notifications, but not the queues. With no slot in it, a notice is for a whole queue. */
+    private void notifyOfQueued() {
+        store.transact(transaction -> {
+            int widest = Math.max(queues, width(transaction).queues());
+            for (int queue = 0; queue < widest; queue++) {
+                Key whole = Key.of(row(queue));
+                if (transaction.list(whole.row(), whole.column()).iterator().hasNext()) {
+                    transaction.trigger(name, whole);
+                }
+            }
+            return null;
+        });
+    }
+
+    /** So that a user with fewer queues can find them all. */
+    private void recordWidth(Transaction transaction) {
+        if (recorded || queues <= DEFAULT_QUEUES) {
+            return;
+        }
+        Width width = width(transaction);
+        if (width.queues() < queues) {
+            transaction.put(widthKey(), (queues + " " + transaction.timestamp()).getBytes(UTF_8));
+        } else if (width.writer() != transaction.timestamp()) {
+            recorded = true;
+        }
+    }
+
+    private Width width(Snapshot snapshot) {
+        return snapshot.get(widthKey())
+                .map(value -> new String(value, UTF_8).split(" ", 2))
+                .map(fields -> new Width(Integer.parseInt(fields[0]), Long.parseLong(fields[1])))
+                .orElse(new Width(DEFAULT_QUEUES, 0));
+    }
+
+    private Key widthKey() {
+        return Key.of("combiner:" + name + ":queues");
+    }
+
+    private byte[] row(int queue) {
+        return ("combiner:" + name + ":" + queue).getBytes(UTF_8);
+    }
+
     private void enqueue(Transaction transaction, int queue, byte[] record) {
-        byte[] row = ("combiner:" + name + ":" + queue).getBytes(UTF_8);
+        byte[] row = row(queue);
         long start = transaction.timestamp();
         // No two transactions share a start, and no two records of one transaction share a number.
         ByteBuffer column = ByteBuffer.allocate(3 * Long.BYTES)
