@@ -3,8 +3,10 @@ package io.lhstore.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.lhstore.bench.ClusterOptions;
 import io.lhstore.cli.text.Escapes;
 import io.lhstore.client.admin.Admin;
+import io.lhstore.client.admin.ObserverHealth;
 import io.lhstore.client.admin.Status;
 import java.io.IOException;
 import java.time.Duration;
@@ -35,15 +37,23 @@ final class StatusCommand extends AdminCommand {
     @Option(names = "--check", description = "Exit 1 unless the cluster is healthy.")
     boolean check;
 
+    @Option(
+            names = "--observer-lag",
+            paramLabel = "TIME",
+            converter = ClusterOptions.Durations.class,
+            description = "An observer with an older change pending is behind, which is not healthy. Default: 2m.")
+    Duration observerLag = Admin.DEFAULT_OBSERVER_LAG;
+
     @Override
     int run(Admin admin) throws IOException {
-        Status status = admin.status();
+        Status status = admin.status(observerLag);
         if (json) {
             System.out.println(
                     new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(status));
         } else {
             printSummary(status);
             printNodes(status.nodes());
+            printObservers(status.observers());
             printSentences(status.problems());
             printSentences(status.holdups());
             printSentences(status.warnings());
@@ -89,6 +99,10 @@ final class StatusCommand extends AdminCommand {
                 .collect(Collectors.groupingBy(Status.Node::trouble, TreeMap::new, Collectors.counting()))
                 .forEach((trouble, nodes) ->
                         health.append("; %,d %s: %s".formatted(nodes, nodes == 1 ? "node" : "nodes", trouble)));
+        long behind = status.observers().stream().filter(ObserverHealth::behind).count();
+        if (behind > 0) {
+            health.append("; %d %s: behind".formatted(behind, behind == 1 ? "observer" : "observers"));
+        }
         if (status.maintenanceMillis() > 0) {
             Duration left = Duration.ofSeconds(Math.ceilDiv(status.maintenanceMillis(), 1000));
             health.append("; in maintenance for another ").append(UpkeepCommands.format(left));
@@ -134,6 +148,16 @@ final class StatusCommand extends AdminCommand {
         table.print();
         if (nodes.size() > SCREEN_NODES) {
             System.out.printf("and %,d more nodes: see --json%n", nodes.size() - SCREEN_NODES);
+        }
+    }
+
+    private static void printObservers(List<ObserverHealth> observers) {
+        if (!observers.isEmpty()) {
+            Table table = new Table("OBSERVER", "BACKLOG", "AGE", "FAILING");
+            observers.forEach(observer -> table.add(
+                    observer.name(), observer.backlog(), "%.1fs".formatted(observer.ageMillis() / 1000.0), observer.failing()));
+            System.out.println();
+            table.print();
         }
     }
 

@@ -6,6 +6,7 @@ import io.lhstore.client.admin.Admin;
 import io.lhstore.client.admin.Configuration;
 import io.lhstore.server.Sizes;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ final class UpkeepCommands {
     @Command(
             name = "ok-to-stop",
             description = "Exit 0 if every group keeps its quorum without these nodes, whatever else is down.",
-            footer = {"  lhstore node ok-to-stop 4 && ssh db4 reboot", "  lhstore node ok-to-stop --zone b"})
+            footer = {"  lhstore node ok-to-stop 4", "  lhstore node ok-to-stop --machine db4 && ssh db4 reboot", "  lhstore node ok-to-stop --zone b"})
     static final class OkToStop extends AdminCommand {
         @Parameters(paramLabel = "ID", description = "The nodes' ids, as status shows them.")
         List<Integer> ids = List.of();
@@ -34,12 +35,16 @@ final class UpkeepCommands {
         @Nullable
         String zone;
 
+        @Option(names = "--machine", paramLabel = "NAME", description = "All nodes of this machine.")
+        @Nullable
+        String machine;
+
         @Override
         int run(Admin admin) {
-            if (ids.isEmpty() == (zone == null)) {
-                throw new BadInputException("give either the ids of nodes or --zone");
+            if (Collections.frequency(List.of(!ids.isEmpty(), zone != null, machine != null), true) != 1) {
+                throw new BadInputException("give either the ids of nodes, --machine or --zone");
             }
-            List<String> reasons = admin.reasonsNotToStop(zone == null ? ids : admin.nodesIn(zone));
+            List<String> reasons = admin.reasonsNotToStop(zone != null ? admin.nodesIn(zone) : machine != null ? admin.nodesOn(machine) : ids);
             System.out.println(reasons.isEmpty() ? "ok to stop" : "not ok to stop:");
             StatusCommand.printSentences(reasons);
             return reasons.isEmpty() ? Exit.DONE : Exit.CHECK_FAILED;

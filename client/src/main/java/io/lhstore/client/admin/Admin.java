@@ -19,6 +19,7 @@ import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Table;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class Admin {
     /** How long old versions stay readable, unless a snapshot is open on them. */
     public static final Duration DEFAULT_RETENTION = Duration.ofSeconds(60);
+
+    /** An observer with an older change pending is behind, and the cluster not healthy. */
+    public static final Duration DEFAULT_OBSERVER_LAG = Duration.ofMinutes(2);
 
     private static final int SECOND_LOOK_MILLIS = 100;
 
@@ -86,10 +90,13 @@ public final class Admin {
         return answers.infos();
     }
 
-    /** Waits until the timeout at most, and then throws an {@link UnavailableException} that says what is wrong. */
+    /**
+     * Waits until the timeout at most, and then throws an {@link UnavailableException} that says what is wrong. It does
+     * not wait for observers, whose workers may start only afterwards.
+     */
     public Status awaitHealthy() {
         return cluster.patiently(() -> {
-            Status status = status();
+            Status status = status(ChronoUnit.FOREVER.getDuration());
             if (!status.healthy()) {
                 throw new UnavailableException("not healthy: " + String.join(" ", status.problems()));
             }
@@ -99,13 +106,18 @@ public final class Admin {
 
     /** Asks every node, so it works without any quorum. */
     public Status status() {
-        Status status = Diagnosis.of(cluster.survey(Cluster.BRIEF));
+        return status(DEFAULT_OBSERVER_LAG);
+    }
+
+    /** @param observerLag how old a pending change may be before its observer counts as behind */
+    public Status status(Duration observerLag) {
+        Status status = Diagnosis.of(cluster.survey(Cluster.BRIEF), observerLag);
         if (status.leaderless() == 0) {
             return status;
         }
         // A leader that is handing over can be missed by both nodes. And only a full list shows a missing replica.
         Cluster.pause(SECOND_LOOK_MILLIS);
-        return Diagnosis.of(cluster.survey(Cluster.FULL));
+        return Diagnosis.of(cluster.survey(Cluster.FULL), observerLag);
     }
 
     public Holds holds() {
@@ -200,12 +212,21 @@ public final class Admin {
 
     /** The ids of the zone's nodes. Throws an {@link IllegalArgumentException} if it has none. */
     public List<Integer> nodesIn(String zone) {
+        return nodes(member -> member.getZone().equals(zone), "in zone " + zone);
+    }
+
+    /** The ids of the machine's nodes. Throws an {@link IllegalArgumentException} if it has none. */
+    public List<Integer> nodesOn(String machine) {
+        return nodes(member -> member.getMachine().equals(machine), "on machine " + machine);
+    }
+
+    private List<Integer> nodes(Predicate<Member> wanted, String where) {
         List<Integer> ids = Survey.members(cluster.layout()).stream()
-                .filter(member -> member.getZone().equals(zone))
+.filter(wanted)
                 .map(Member::getId)
                 .toList();
         if (ids.isEmpty()) {
-            throw new IllegalArgumentException("no node is in zone " + zone);
+            throw new IllegalArgumentException("no node is " + where);
         }
         return ids;
     }

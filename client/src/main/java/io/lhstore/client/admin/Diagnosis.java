@@ -7,6 +7,7 @@ import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Placement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -50,19 +51,19 @@ final class Diagnosis {
         this.layout = survey.layout();
     }
 
-    static Status of(Survey survey) {
-        return new Diagnosis(survey, Set.of()).status();
+    static Status of(Survey survey, Duration observerLag) {
+        return new Diagnosis(survey, Set.of()).status(observerLag);
     }
 
     static List<String> reasonsNotToStop(Survey survey, Collection<Integer> nodes) {
         Diagnosis diagnosis = new Diagnosis(survey, Set.copyOf(nodes));
-        diagnosis.status();
+        diagnosis.status(Admin.DEFAULT_OBSERVER_LAG);
         List<String> reasons = new ArrayList<>();
         diagnosis.objections.forEach((objection, groups) -> reasons.add(name(groups) + ": " + objection));
         return reasons;
     }
 
-    private Status status() {
+    private Status status(Duration observerLag) {
         Map<String, Long> counters = new TreeMap<>();
         long locks = 0;
         for (NodeInfo info : survey.infos()) {
@@ -89,9 +90,12 @@ final class Diagnosis {
             problems.add(
                     nodes(refilling) + " started with an empty disk, which is being filled. This needs no action.");
         }
+        List<ObserverHealth> observers = ObserverHealth.of(survey.infos(), observerLag);
+        observers.stream().filter(ObserverHealth::behind).forEach(observer -> problems.add(observer.problem()));
         return new Status(
                 nodes.stream().allMatch(node -> node.up() && !hasBadDisk(node.id()))
                         && refilling.isEmpty()
+ && observers.stream().noneMatch(ObserverHealth::behind)
                         && underReplicated == 0
                         && leaderless == 0,
                 layout.buckets(),
@@ -112,6 +116,7 @@ final class Diagnosis {
                         counters.getOrDefault("forwards_two", 0L),
                         counters.getOrDefault("forwards_refused_third", 0L)),
                 nodes,
+ observers,
                 problems,
                 holdups(),
                 warnings(),

@@ -6,7 +6,8 @@ import java.util.Map;
 /**
  * The state of a cluster, as its nodes report it.
  *
- * @param healthy every node is up with a disk that takes writes, and every group has a leader and all its replicas, proven
+ * @param healthy every node is up with a disk that takes writes, and every group has a leader and all its replicas, proven,
+ *     and no observer is behind
  * @param replicas the number that each bucket should have
  * @param underReplicated groups with a replica that is missing, silent, unproven or catching up
  * @param leaderless groups that serve nothing just now
@@ -39,6 +40,7 @@ public record Status(
         int controlLeader,
         Forwards forwards,
         List<Node> nodes,
+        List<ObserverHealth> observers,
         List<String> problems,
         List<String> holdups,
         List<String> warnings,

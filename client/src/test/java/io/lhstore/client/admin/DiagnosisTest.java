@@ -43,7 +43,7 @@ class DiagnosisTest {
     }
 
     private Status status() {
-        return Diagnosis.of(survey());
+        return Diagnosis.of(survey(), Admin.DEFAULT_OBSERVER_LAG);
     }
 
     private Survey survey() {

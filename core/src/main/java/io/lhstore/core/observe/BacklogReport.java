@@ -6,10 +6,14 @@ import io.lhstore.core.bucket.Pending;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.ObserverLoad;
+import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.Response;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -28,9 +32,7 @@ final class BacklogReport {
                 .setLastPosition(bucket.range().last())
                 .setLocks(locks.size());
         for (ObserverDefinition definition : pending.observers().getObserversList()) {
-            BucketBacklog.Observer.Builder observer = count(pending, definition);
-            JobQueue queue = queues.get(definition.getName());
-            backlog.addObservers(queue == null ? observer : withFailures(observer, queue));
+            backlog.addObservers(of(definition, pending, queues));
         }
         if (!call.request().getAskBacklog().getList()) {
             call.reply(Response.newBuilder().setBacklog(backlog));
@@ -47,6 +49,28 @@ final class BacklogReport {
         // The caller reads the ledger next, and must find there whatever has left the memory by now.
         tenure.afterWritten(() -> call.reply(Response.newBuilder().setBacklog(backlog)));
         tenure.context().rows.writeSoon();
+    }
+
+    static List<ObserverLoad> loads(List<BucketJobs> buckets, ObserverSet observers, long wallMillis) {
+        List<ObserverLoad> loads = new ArrayList<>();
+        for (ObserverDefinition observer : observers.getObserversList()) {
+            ObserverLoad.Builder load = ObserverLoad.newBuilder().setName(observer.getName());
+            buckets.stream()
+                    .filter(bucket -> !bucket.isOver())
+                    .map(bucket -> bucket.backlog(observer))
+                    .filter(part -> part.getPending() > 0)
+                    .forEach(part -> load.setBacklog(load.getBacklog() + part.getPending())
+                            .setFailing(load.getFailing() + part.getFailing())
+                            .setAgeMillis(Math.max(load.getAgeMillis(), wallMillis - Timestamps.millis(part.getOldest()))));
+            loads.add(load.build());
+        }
+        return loads;
+    }
+
+    static BucketBacklog.Observer.Builder of(ObserverDefinition definition, Pending pending, Map<String, JobQueue> queues) {
+        BucketBacklog.Observer.Builder observer = count(pending, definition);
+        JobQueue queue = queues.get(definition.getName());
+        return queue == null ? observer : withFailures(observer, queue);
     }
 
     private static BucketBacklog.Observer.Builder count(Pending pending, ObserverDefinition definition) {

@@ -9,6 +9,8 @@ import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.wire.BucketBacklog;
+import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.Response.Code;
 import java.util.ArrayList;
@@ -163,6 +165,10 @@ public final class BucketJobs implements Pending.Watcher {
 
     public boolean isIdle() {
         return pending.bytes() == 0;
+    }
+
+    BucketBacklog.Observer.Builder backlog(ObserverDefinition observer) {
+        return BacklogReport.of(observer, pending, queues);
     }
 
     boolean isOver() {

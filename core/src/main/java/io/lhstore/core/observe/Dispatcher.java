@@ -6,6 +6,7 @@ import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Operation;
+import io.lhstore.protocol.wire.ObserverLoad;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.TakeWork;
@@ -30,6 +31,7 @@ public final class Dispatcher {
     private static final long TICKET_MILLIS = 5L * Limits.WORK_RENEWAL_MILLIS;
     private static final long FIRST_REST_MILLIS = 100;
     private static final long LONGEST_REST_MILLIS = 30_000;
+    private static final long RECOUNT_MILLIS = 1000;
     private static final int FAILURE_CHARS = 300;
 
     /** So small that it is never held back for lack of room, unless one key is very long. */
@@ -51,6 +53,8 @@ public final class Dispatcher {
     private final long memoryBytes;
     private final long mostPerBucket;
     private long lastTicket;
+    private List<ObserverLoad> loads = List.of();
+    private long recountAt;
 
     public Dispatcher(PeerContext context) {
         this.context = context;
@@ -120,6 +124,15 @@ public final class Dispatcher {
             }
         }
         markets.values().removeIf(market -> market.queues.isEmpty() && market.waiters.isEmpty());
+    }
+
+    /** For every observer. Counting visits each notification in memory, so an answer is used again for a moment. */
+    public List<ObserverLoad> loads() {
+        if (context.now() >= recountAt) {
+            recountAt = context.now() + RECOUNT_MILLIS;
+            loads = BacklogReport.loads(buckets, context.layout.observers(), context.clock.wall());
+        }
+        return loads;
     }
 
     void open(BucketJobs bucket) {

@@ -5,6 +5,7 @@ import io.lhstore.protocol.wire.Condition;
 import io.lhstore.protocol.wire.Holdup;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.NodeInfo;
+import io.lhstore.protocol.wire.ObserverLoad;
 import io.lhstore.protocol.wire.Request.OperationCase;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -18,11 +19,13 @@ import io.prometheus.metrics.model.snapshots.Unit;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.ToDoubleFunction;
 
 /** Keeps the timings of a node's process, and joins them with its other figures for Prometheus. Thread-safe. */
 public final class Metrics {
@@ -97,6 +100,10 @@ public final class Metrics {
                 .metricSnapshot(work.collect())
                 .metricSnapshot(requests.collect());
         all.metricSnapshot(holdups(node.getCondition()));
+        List<ObserverLoad> observers = node.getCondition().getObserversList();
+        all.metricSnapshot(byObserver("backlog", "Pending notifications.", observers, ObserverLoad::getBacklog));
+        all.metricSnapshot(byObserver("age_seconds", "The age of the oldest pending change.", observers, load -> Unit.millisToSeconds(load.getAgeMillis())));
+        all.metricSnapshot(byObserver("failing_keys", "Keys whose last run failed.", observers, ObserverLoad::getFailing));
         figures.forEach((name, value) -> all.metricSnapshot(single(PREFIX + name, value.doubleValue())));
         return all.build();
     }
@@ -112,6 +119,15 @@ public final class Metrics {
                     .value(Unit.millisToSeconds(holdup.getMillis()))
                     .build());
         }
+        return gauge.build();
+    }
+
+    private static MetricSnapshot byObserver(String name, String help, List<ObserverLoad> observers, ToDoubleFunction<ObserverLoad> value) {
+        GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(PREFIX + "observer_" + name).help(help);
+        observers.forEach(load -> gauge.dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder()
+                .labels(Labels.of("observer", load.getName()))
+                .value(value.applyAsDouble(load))
+                .build()));
         return gauge.build();
     }
 

@@ -130,6 +130,10 @@ function draw(view) {
     ...(status.maintenanceMillis ? ['in maintenance'] : [])].join(' · ');
   drawFile(view);
   drawNodes(view);
+  byId('observers-section').hidden = !status.observers.length;
+  table('observers', status.observers.map(({ name, behind, backlog, ageMillis, failing }) => [
+    name, html('span', { class: behind ? 'bad' : 'good' }, behind ? 'behind' : 'keeping up'),
+    number(backlog), `${number(ageMillis / 1000)} s`, number(failing)]));
   ['conflicts', 'writes', 'reads'].forEach(kind => table(`hot-${kind}`, view.rows
     .filter(hot => hot.kind === kind)
     .map(hot => [number(hot.perSecond), html('span', { title: hot.row }, hot.row)])));
