@@ -1,6 +1,7 @@
 package io.lhstore.cli;
 
 import io.lhstore.bench.ClusterOptions;
+import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.Observers;
 import io.lhstore.client.Store;
 import java.util.Arrays;
@@ -30,6 +31,10 @@ final class ObserversCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         try (Store store = cluster.connect()) {
             if (drop != null) {
+                if (store.observers().definitions().stream()
+                        .noneMatch(defined -> defined.name().equals(drop))) {
+                    throw new BadInputException("no observer is named " + drop);
+                }
                 store.observers().drop(drop);
             }
             long began = System.nanoTime();

@@ -155,7 +155,10 @@ final class StatusCommand extends AdminCommand {
         if (!observers.isEmpty()) {
             Table table = new Table("OBSERVER", "BACKLOG", "AGE", "FAILING");
             observers.forEach(observer -> table.add(
-                    observer.name(), observer.backlog(), "%.1fs".formatted(observer.ageMillis() / 1000.0), observer.failing()));
+                    observer.name(),
+                    observer.backlog(),
+                    "%.1fs".formatted(observer.ageMillis() / 1000.0),
+                    observer.failing()));
             System.out.println();
             table.print();
         }

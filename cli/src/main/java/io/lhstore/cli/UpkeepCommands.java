@@ -23,31 +23,63 @@ final class UpkeepCommands {
         return time.toString().substring("PT".length()).toLowerCase(Locale.ROOT).replaceAll("([hm])(?=\\d)", "$1 ");
     }
 
-    @Command(
-            name = "ok-to-stop",
-            description = "Exit 0 if every group keeps its quorum without these nodes, whatever else is down.",
-            footer = {"  lhstore node ok-to-stop 4", "  lhstore node ok-to-stop --machine db4 && ssh db4 reboot", "  lhstore node ok-to-stop --zone b"})
-    static final class OkToStop extends AdminCommand {
+    /** A question about some nodes, whose answer is the exit code. */
+    abstract static class AboutNodes extends AdminCommand {
         @Parameters(paramLabel = "ID", description = "The nodes' ids, as status shows them.")
         List<Integer> ids = List.of();
-
-        @Option(names = "--zone", paramLabel = "ZONE", description = "All nodes of this zone.")
-        @Nullable
-        String zone;
 
         @Option(names = "--machine", paramLabel = "NAME", description = "All nodes of this machine.")
         @Nullable
         String machine;
 
-        @Override
-        int run(Admin admin) {
+        @Option(names = "--zone", paramLabel = "ZONE", description = "All nodes of this zone.")
+        @Nullable
+        String zone;
+
+        @Option(
+                names = "--wait",
+                paramLabel = "TIME",
+                converter = ClusterOptions.Durations.class,
+                description = "Ask again for this long while the answer is no.")
+        Duration wait = Duration.ZERO;
+
+        List<Integer> nodes(Admin admin) {
             if (Collections.frequency(List.of(!ids.isEmpty(), zone != null, machine != null), true) != 1) {
                 throw new BadInputException("give either the ids of nodes, --machine or --zone");
             }
-            List<String> reasons = admin.reasonsNotToStop(zone != null ? admin.nodesIn(zone) : machine != null ? admin.nodesOn(machine) : ids);
-            System.out.println(reasons.isEmpty() ? "ok to stop" : "not ok to stop:");
-            StatusCommand.printSentences(reasons);
-            return reasons.isEmpty() ? Exit.DONE : Exit.CHECK_FAILED;
+            return zone != null ? admin.nodesIn(zone) : machine != null ? admin.nodesOn(machine) : ids;
+        }
+
+        static int answer(String yes, List<String> reasonsAgainst) {
+            System.out.println(reasonsAgainst.isEmpty() ? yes : "not " + yes + ":");
+            StatusCommand.printSentences(reasonsAgainst);
+            return reasonsAgainst.isEmpty() ? Exit.DONE : Exit.CHECK_FAILED;
+        }
+    }
+
+    @Command(
+            name = "ok-to-stop",
+            description = "Exit 0 if every group keeps its quorum without these nodes, whatever else is down.",
+            footer = {
+                "  lhstore node ok-to-stop 4 --wait 10m",
+                "  lhstore node ok-to-stop --machine db4 && ssh db4 reboot",
+                "  lhstore node ok-to-stop --zone b"
+            })
+    static final class OkToStop extends AboutNodes {
+        @Override
+        int run(Admin admin) {
+            return answer("ok to stop", admin.reasonsNotToStop(nodes(admin), wait));
+        }
+    }
+
+    @Command(
+            name = "ready",
+            description = "Exit 0 if these nodes are up and have caught up, whatever else is down.",
+            footer = "  lhstore node ready 4 --wait 10m")
+    static final class Ready extends AboutNodes {
+        @Override
+        int run(Admin admin) {
+            return answer("ready", admin.awaitReturn(nodes(admin), wait));
         }
     }
 

@@ -37,6 +37,7 @@ import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
@@ -210,7 +211,8 @@ public final class Certificates {
 
     private static <T> T read(Path file, Class<T> type) throws IOException {
         try (PEMParser in = new PEMParser(Files.newBufferedReader(file))) {
-            Object content = in.readObject();
+            Object found = in.readObject();
+            Object content = found instanceof PEMKeyPair pair ? pair.getPrivateKeyInfo() : found;
             if (!type.isInstance(content)) {
                 throw new IllegalArgumentException(file + " is not what `lhstore certs` wrote there");
             }

@@ -22,6 +22,8 @@ import io.lhstore.storage.spill.SpillFiles;
 import io.netty.channel.ChannelFuture;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -60,6 +62,10 @@ final class NodeServer {
     static void run(NodeConfig config) throws IOException {
         if (!config.memory().isSmall()) {
             HeapPages.touchOnceInUse();
+        }
+        if (!Files.isWritable(Path.of(System.getProperty("java.io.tmpdir")))) {
+            // Netty unpacks its library for a moment, and would otherwise go on without epoll.
+            System.setProperty("io.netty.native.workdir", config.data().toString());
         }
         while (true) {
             try {
@@ -167,6 +173,7 @@ final class NodeServer {
                     config.tlsFolder() == null ? "without" : "with",
                     config.memory().bytes() >> 20,
                     config.data());
+            ServiceManager.sayReady(loop);
         }));
         return monitor;
     }

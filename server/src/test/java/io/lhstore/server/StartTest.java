@@ -8,6 +8,14 @@ import static org.awaitility.Awaitility.await;
 import io.lhstore.client.Key;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Store;
+import io.lhstore.transport.Transport;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollDomainDatagramChannel;
+import io.netty.channel.unix.DomainDatagramPacket;
+import io.netty.channel.unix.DomainSocketAddress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +23,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -145,6 +155,65 @@ class StartTest {
             } finally {
                 node.destroyForcibly().waitFor();
             }
+        }
+    }
+
+    @Test
+    void withNoTemporaryFolderANodeStartsAndTellsSystemd() throws Exception {
+        String socket = folder.resolve("notify").toString();
+        CompletableFuture<String> told = new CompletableFuture<>();
+        EventLoopGroup loops = Transport.newLoops(1, "systemd");
+        new Bootstrap()
+                .group(loops)
+                .channel(EpollDomainDatagramChannel.class)
+                .handler(new SimpleChannelInboundHandler<DomainDatagramPacket>() {
+                    @Override
+                    protected void channelRead0(ChannelHandlerContext context, DomainDatagramPacket packet) {
+                        told.complete(packet.content().toString(UTF_8));
+                    }
+                })
+                .bind(new DomainSocketAddress(socket))
+                .sync();
+        try (FreePorts ports = FreePorts.claim(1)) {
+            String address = "127.0.0.1:" + ports.first();
+            ProcessBuilder builder = node(folder.resolve("data"), address);
+            builder.command()
+                    .add(
+                            1,
+                            "-Djava.io.tmpdir="
+                                    + Files.createFile(folder.resolve("file")).resolve("tmp"));
+            builder.environment().put("NOTIFY_SOCKET", socket);
+            Process node =
+                    builder.redirectOutput(folder.resolve("log").toFile()).start();
+            try {
+                await().atMost(Duration.ofMinutes(1)).until(() -> told.isDone() || !node.isAlive());
+                assertThat(told).as(Files.readString(folder.resolve("log"))).isCompletedWithValue("READY=1\n");
+                assertThat(Probe.page(address, "/health").body()).contains("not in a cluster yet");
+            } finally {
+                node.destroyForcibly().waitFor();
+            }
+        } finally {
+            loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();
+        }
+    }
+
+    @Test
+    void administrationWaitsForNodesAsLongAsItsTimeoutSays() {
+        try (LocalCluster cluster = LocalCluster.at(folder)
+                        .up(LocalCluster.Options.forTests().nodes(1).replicas(1));
+                Store patient =
+                        cluster.builder().timeout(Duration.ofSeconds(25)).connect();
+                Store hasty = cluster.builder().timeout(Duration.ofSeconds(4)).connect()) {
+            cluster.kill(1);
+            var configuration =
+                    CompletableFuture.supplyAsync(() -> patient.admin().configuration(), Thread::startVirtualThread);
+            long began = System.nanoTime();
+
+            assertThatThrownBy(() -> hasty.admin().status()).hasMessageContaining(cluster.address(1));
+            assertThat(Duration.ofNanos(System.nanoTime() - began))
+                    .isBetween(Duration.ofMillis(3500), Duration.ofSeconds(10));
+            cluster.start(1);
+            assertThat(configuration.join().replicas()).isOne();
         }
     }
 

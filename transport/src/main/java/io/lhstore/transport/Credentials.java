@@ -13,11 +13,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
+import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
-import java.util.Base64;
 import java.util.List;
 import javax.net.ssl.SSLException;
 
@@ -76,13 +76,21 @@ record Credentials(X509Certificate certificate, SslContext connecting, SslContex
                         case "RSA" -> "SHA256withRSA";
                         default -> algorithm;
                     });
-            byte[] encoded = Base64.getMimeDecoder().decode(key.replaceAll("(?s).*BEGIN PRIVATE KEY-+|-+END.*", ""));
-            signature.initSign(KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(encoded)));
+            // The JDK does not sign with a key object of Bouncy Castle, which Netty reads with if it is there.
+            var encoded = new PKCS8EncodedKeySpec(KeyReader.read(key).getEncoded());
+            signature.initSign(KeyFactory.getInstance(algorithm).generatePrivate(encoded));
             byte[] signed = signature.sign();
             signature.initVerify(certificate.getPublicKey());
             return signature.verify(signed);
-        } catch (GeneralSecurityException e) {
+        } catch (GeneralSecurityException | IOException e) {
             return false;
+        }
+    }
+
+    /** Netty's own, so that a renewal takes every form of key that a start does. It is open only to subclasses. */
+    private abstract static class KeyReader extends SslContext {
+        static PrivateKey read(String key) throws GeneralSecurityException, IOException {
+            return toPrivateKey(pem(key), null);
         }
     }
 

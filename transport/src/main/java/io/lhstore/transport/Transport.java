@@ -12,7 +12,6 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -25,10 +24,6 @@ import org.jspecify.annotations.Nullable;
 /** Sockets: epoll on Linux, and NIO elsewhere. */
 public final class Transport {
     private static final int CONNECT_MILLIS = 2000;
-    /** The kernel drops a connection whose data stays unacknowledged this long: it was cut, or its peer is paused. */
-    private static final int UNACKNOWLEDGED_MILLIS = 4000;
-
-    private static final int IDLE_PROBE_SECONDS = 60;
     /** Large enough that one read takes a whole batch. The buffer is held only during the read. */
     private static final AdaptiveRecvByteBufAllocator READ_SIZES =
             new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 256 << 10);
@@ -80,9 +75,7 @@ public final class Transport {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         if (Epoll.isAvailable()) {
-            channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
-            channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, IDLE_PROBE_SECONDS);
-            channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, 1);
+            channel.pipeline().addFirst(new Liveness(channel, Liveness.QUIET_MILLIS));
         }
     }
 }

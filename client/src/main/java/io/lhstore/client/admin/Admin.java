@@ -25,8 +25,11 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Administration, from {@link io.lhstore.client.Store#admin}. Under TLS, changes need an admin certificate. */
@@ -210,6 +213,59 @@ public final class Admin {
         return Diagnosis.reasonsNotToStop(cluster.survey(Cluster.FULL), ids);
     }
 
+    /** The same, but it asks again until there are none or that time has passed. */
+    public List<String> reasonsNotToStop(Collection<Integer> ids, Duration wait) {
+        return awaitNone(wait, () -> reasonsNotToStop(ids));
+    }
+
+    /**
+     * Waits that long at most for these nodes to be up, with all their replicas caught up, whatever else is down.
+     *
+     * @return why they are not, or nothing if they are
+     */
+    public List<String> awaitReturn(Collection<Integer> ids, Duration wait) {
+        return awaitNone(wait, () -> {
+            Survey survey = cluster.survey(Cluster.BRIEF);
+            return ids.stream()
+                    .flatMap(id -> whyNotBack(survey, member(survey.layout(), id)).stream())
+                    .toList();
+        });
+    }
+
+    private static Optional<String> whyNotBack(Survey survey, Member member) {
+        NodeInfo info = survey.info(member.getId());
+        String name = "node " + member.getId() + " (" + member.getAddress() + ") ";
+        if (info == null) {
+            return Optional.of(name + "does not answer as a member: see its log.");
+        } else if (member.getState() == Member.State.DOWN) {
+            return Optional.of(name + "answers, but the control group does not hear from it.");
+        }
+        boolean behind = info.getRefilling()
+                || info.getReplicasList().stream().anyMatch(replica -> !replica.getProven() || replica.getLeader() == 0)
+                || survey.infos().stream()
+                        .flatMap(other -> other.getReplicasList().stream())
+                        .anyMatch(replica -> replica.getAilingList().contains(member.getId()));
+        return behind ? Optional.of(name + "has not caught up: see `lhstore status`.") : Optional.empty();
+    }
+
+    private List<String> awaitNone(Duration wait, Supplier<List<String>> reasons) {
+        List<String> last = new ArrayList<>();
+        try {
+            return cluster.patiently(TimeUnit.MILLISECONDS.convert(wait), () -> {
+                last.clear();
+                if (last.addAll(reasons.get())) {
+                    throw new UnavailableException(last.get(0));
+                }
+                return List.of();
+            });
+        } catch (UnavailableException e) {
+            if (last.isEmpty()) {
+                throw e;
+            }
+            return last;
+        }
+    }
+
     /** The ids of the zone's nodes. Throws an {@link IllegalArgumentException} if it has none. */
     public List<Integer> nodesIn(String zone) {
         return nodes(member -> member.getZone().equals(zone), "in zone " + zone);
@@ -222,7 +278,7 @@ public final class Admin {
 
     private List<Integer> nodes(Predicate<Member> wanted, String where) {
         List<Integer> ids = Survey.members(cluster.layout()).stream()
-.filter(wanted)
+                .filter(wanted)
                 .map(Member::getId)
                 .toList();
         if (ids.isEmpty()) {

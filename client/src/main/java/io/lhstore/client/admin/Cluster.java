@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -28,12 +29,15 @@ final class Cluster {
     static final Request.Inspect FULL =
             Request.Inspect.newBuilder().setAllReplicas(true).build();
 
-    private static final int INSPECT_MILLIS = 3000;
+    private static final int SHORTEST_SILENCE_MILLIS = 3000;
     /** For a node that the table calls down. A large cluster always has one, and every survey would wait for it. */
     private static final int DOWN_MILLIS = 700;
 
-    private static final int POLL_MILLIS = 50;
+    private static final int SHORTEST_PAUSE_MILLIS = 50;
+    private static final int LONGEST_PAUSE_MILLIS = 2000;
     private static final int OTHERS_ASKED = 8;
+    private static final String NO_CLUSTER =
+            "no node that answers belongs to a cluster yet: create one with `lhstore init`";
 
     /** What each address said, or why it said nothing. */
     record Answers(Map<String, NodeInfo> infos, Map<String, String> failures) {}
@@ -50,6 +54,11 @@ final class Cluster {
 
     long timeoutMillis() {
         return driver.timeoutMillis();
+    }
+
+    /** After this long, one node among many counts as silent. The rest of the timeout is for asking others. */
+    private long silenceMillis() {
+        return Math.max(SHORTEST_SILENCE_MILLIS, timeoutMillis() / 10);
     }
 
     /** An answer other than OK is an error. */
@@ -74,7 +83,7 @@ final class Cluster {
     private Answers inspect(List<String> addresses, Request.Inspect inspect, Set<String> down) {
         Map<String, CompletableFuture<Response>> asked = new LinkedHashMap<>();
         addresses.forEach(address ->
-                asked.put(address, inspect(address, inspect, down.contains(address) ? DOWN_MILLIS : INSPECT_MILLIS)));
+                asked.put(address, inspect(address, inspect, down.contains(address) ? DOWN_MILLIS : silenceMillis())));
         Answers answers = new Answers(new LinkedHashMap<>(), new LinkedHashMap<>());
         asked.forEach((address, answer) -> {
             try {
@@ -86,39 +95,56 @@ final class Cluster {
         return answers;
     }
 
-    private CompletableFuture<Response> inspect(String address, Request.Inspect inspect, int millis) {
+    private CompletableFuture<Response> inspect(String address, Request.Inspect inspect, long millis) {
         Request request = Request.newBuilder().setInspect(inspect).build();
         return ask(address, request, Math.min(millis, driver.timeoutMillis()));
     }
 
-    /** The table of the first node, given or learned of, to show that it has one. Fails at once if none has. */
+    /** The table of the first node, given or learned of, to show that it has one. Fails at once if all say they have none. */
     Layout layout() {
         Layout layout = new Layout();
-        update(layout, firstWithTable());
+        update(layout, firstWithTable(timeoutMillis()));
         return layout;
     }
 
-    private String firstWithTable() {
-        CompletableFuture<String> first = new CompletableFuture<>();
+    /** In several tries, so that the questions to dead nodes end soon after another has answered. */
+    private String firstWithTable(long totalMillis) {
+        long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(totalMillis);
+        return patiently(totalMillis, () -> {
+                    long left = TimeUnit.NANOSECONDS.toMillis(deadline - System.nanoTime());
+                    // A try is as long as all before it, in case the answer is only slow.
+                    long wanted = Math.max(silenceMillis(), totalMillis - left);
+                    return askWhoHasTable(Math.max(SHORTEST_PAUSE_MILLIS, Math.min(wanted, left)));
+                })
+                .orElseThrow(() -> new UnavailableException(NO_CLUSTER));
+    }
+
+    /** Empty if every node answers, and none has one. */
+    private Optional<String> askWhoHasTable(long millis) {
+        CompletableFuture<Optional<String>> first = new CompletableFuture<>();
         List<String> known =
                 Driver.join(driver.submit(engine -> CompletableFuture.completedFuture(engine.knownAddresses())));
         List<CompletableFuture<Response>> asked = Stream.concat(
                         seeds().stream(), known.stream().limit(OTHERS_ASKED))
                 .distinct()
-                .map(seed -> inspect(seed, BRIEF, INSPECT_MILLIS).thenApply(response -> {
+                .map(seed -> inspect(seed, BRIEF, millis).thenApply(response -> {
                     if (response.getInfo().getTableVersion() > 0) {
-                        first.complete(seed);
+                        first.complete(Optional.of(seed));
                     }
                     return response;
                 }))
                 .toList();
         var unused = CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
-                .whenComplete(
-                        (done, failure) -> first.completeExceptionally(
-                                failure != null && asked.stream().allMatch(CompletableFuture::isCompletedExceptionally)
-                                        ? Engine.cause(failure)
-                                        : new UnavailableException(
-                                                "no node that answers belongs to a cluster yet: create one with `lhstore init`")));
+                .whenComplete((done, failure) -> {
+                    if (failure == null) {
+                        first.complete(Optional.empty());
+                    } else if (asked.stream().allMatch(CompletableFuture::isCompletedExceptionally)) {
+                        first.completeExceptionally(Engine.cause(failure));
+                    } else {
+                        first.completeExceptionally(
+                                new UnavailableException(Engine.cause(failure).getMessage() + "; and " + NO_CLUSTER));
+                    }
+                });
         return Driver.join(first);
     }
 
@@ -126,7 +152,7 @@ final class Cluster {
     private void update(Layout layout, String preferred) {
         TablePages pages = new TablePages();
         String address = preferred;
-        Patience patience = new Patience(INSPECT_MILLIS, timeoutMillis(), timeoutMillis());
+        Patience patience = new Patience(silenceMillis(), timeoutMillis(), timeoutMillis());
         while (true) {
             try {
                 Request request = Request.newBuilder()
@@ -144,7 +170,7 @@ final class Cluster {
                 if (!patience.tryAgain()) {
                     throw e;
                 }
-                address = firstWithTable();
+                address = firstWithTable(patience.millis());
                 pages = new TablePages();
             }
         }
@@ -182,15 +208,21 @@ final class Cluster {
 
     /** Repeats the step until it no longer throws an {@link UnavailableException}, or the timeout has passed. */
     <T> T patiently(Supplier<T> step) {
-        long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(driver.timeoutMillis());
+        return patiently(driver.timeoutMillis(), step);
+    }
+
+    /** The pauses grow with the wait, since a step may ask every node. */
+    <T> T patiently(long millis, Supplier<T> step) {
+        long began = System.nanoTime();
         while (true) {
             try {
                 return step.get();
             } catch (UnavailableException e) {
-                if (System.nanoTime() - deadline >= 0) {
+                long waited = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began);
+                if (waited >= millis) {
                     throw e;
                 }
-                pause(POLL_MILLIS);
+                pause(Math.min(millis - waited, Math.min(SHORTEST_PAUSE_MILLIS + waited / 16, LONGEST_PAUSE_MILLIS)));
             }
         }
     }

@@ -95,7 +95,7 @@ final class Diagnosis {
         return new Status(
                 nodes.stream().allMatch(node -> node.up() && !hasBadDisk(node.id()))
                         && refilling.isEmpty()
- && observers.stream().noneMatch(ObserverHealth::behind)
+                        && observers.stream().noneMatch(ObserverHealth::behind)
                         && underReplicated == 0
                         && leaderless == 0,
                 layout.buckets(),
@@ -116,7 +116,7 @@ final class Diagnosis {
                         counters.getOrDefault("forwards_two", 0L),
                         counters.getOrDefault("forwards_refused_third", 0L)),
                 nodes,
- observers,
+                observers,
                 problems,
                 holdups(),
                 warnings(),

@@ -24,7 +24,8 @@ public record ObserverHealth(String name, long backlog, long ageMillis, long fai
                 boolean behind = Duration.ofMillis(load.getAgeMillis()).compareTo(allowedLag) > 0;
                 byName.merge(
                         load.getName(),
-                        new ObserverHealth(load.getName(), load.getBacklog(), load.getAgeMillis(), load.getFailing(), behind),
+                        new ObserverHealth(
+                                load.getName(), load.getBacklog(), load.getAgeMillis(), load.getFailing(), behind),
                         ObserverHealth::plus);
             }
         }
@@ -33,11 +34,16 @@ public record ObserverHealth(String name, long backlog, long ageMillis, long fai
 
     private ObserverHealth plus(ObserverHealth other) {
         return new ObserverHealth(
-                name, backlog + other.backlog, Math.max(ageMillis, other.ageMillis), failing + other.failing, behind || other.behind);
+                name,
+                backlog + other.backlog,
+                Math.max(ageMillis, other.ageMillis),
+                failing + other.failing,
+                behind || other.behind);
     }
 
     String problem() {
-        return String.format(Locale.ROOT, "observer %s is %,d s behind, with %,d pending. ", name, ageMillis / 1000, backlog)
+        return String.format(
+                        Locale.ROOT, "observer %s is %,d s behind, with %,d pending. ", name, ageMillis / 1000, backlog)
                 + (failing == 0
                         ? "Start more workers, or drop it."
                         : String.format(Locale.ROOT, "The runs of %,d fail: `lhstore observers` shows why.", failing));

@@ -61,13 +61,15 @@ final class BacklogReport {
                     .filter(part -> part.getPending() > 0)
                     .forEach(part -> load.setBacklog(load.getBacklog() + part.getPending())
                             .setFailing(load.getFailing() + part.getFailing())
-                            .setAgeMillis(Math.max(load.getAgeMillis(), wallMillis - Timestamps.millis(part.getOldest()))));
+                            .setAgeMillis(
+                                    Math.max(load.getAgeMillis(), wallMillis - Timestamps.millis(part.getOldest()))));
             loads.add(load.build());
         }
         return loads;
     }
 
-    static BucketBacklog.Observer.Builder of(ObserverDefinition definition, Pending pending, Map<String, JobQueue> queues) {
+    static BucketBacklog.Observer.Builder of(
+            ObserverDefinition definition, Pending pending, Map<String, JobQueue> queues) {
         BucketBacklog.Observer.Builder observer = count(pending, definition);
         JobQueue queue = queues.get(definition.getName());
         return queue == null ? observer : withFailures(observer, queue);

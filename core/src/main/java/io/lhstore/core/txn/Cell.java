@@ -84,8 +84,8 @@ final class Cell {
     }
 
     /**
-     * Whether the lock's transaction may commit below this snapshot. One whose lock is not even applied can't: it has
-     * yet to ask for its commit timestamp, and the snapshot was taken before.
+     * Whether the lock's transaction may commit below this snapshot. One whose lock is not even applied can't: the
+     * read has left its mark by then, and the transaction commits above the {@link ReadMarks} of its keys.
      */
     boolean blocks(long snapshot) {
         return lock != null && lock.getStart() < snapshot && lockBatch.applied;

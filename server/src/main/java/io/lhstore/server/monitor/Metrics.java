@@ -102,8 +102,13 @@ public final class Metrics {
         all.metricSnapshot(holdups(node.getCondition()));
         List<ObserverLoad> observers = node.getCondition().getObserversList();
         all.metricSnapshot(byObserver("backlog", "Pending notifications.", observers, ObserverLoad::getBacklog));
-        all.metricSnapshot(byObserver("age_seconds", "The age of the oldest pending change.", observers, load -> Unit.millisToSeconds(load.getAgeMillis())));
-        all.metricSnapshot(byObserver("failing_keys", "Keys whose last run failed.", observers, ObserverLoad::getFailing));
+        all.metricSnapshot(byObserver(
+                "age_seconds",
+                "The age of the oldest pending change.",
+                observers,
+                load -> Unit.millisToSeconds(load.getAgeMillis())));
+        all.metricSnapshot(
+                byObserver("failing_keys", "Keys whose last run failed.", observers, ObserverLoad::getFailing));
         figures.forEach((name, value) -> all.metricSnapshot(single(PREFIX + name, value.doubleValue())));
         return all.build();
     }
@@ -122,8 +127,10 @@ public final class Metrics {
         return gauge.build();
     }
 
-    private static MetricSnapshot byObserver(String name, String help, List<ObserverLoad> observers, ToDoubleFunction<ObserverLoad> value) {
-        GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(PREFIX + "observer_" + name).help(help);
+    private static MetricSnapshot byObserver(
+            String name, String help, List<ObserverLoad> observers, ToDoubleFunction<ObserverLoad> value) {
+        GaugeSnapshot.Builder gauge =
+                GaugeSnapshot.builder().name(PREFIX + "observer_" + name).help(help);
         observers.forEach(load -> gauge.dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder()
                 .labels(Labels.of("observer", load.getName()))
                 .value(value.applyAsDouble(load))

@@ -19,6 +19,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -33,6 +34,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.sec.ECPrivateKey;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemWriter;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -166,6 +173,36 @@ class TlsTest {
         assertThatThrownBy(ask(node.address, client, Caller.ping(1))::join)
                 .as("the running node shows what its folder holds now")
                 .hasMessageContaining("validity check failed");
+    }
+
+    @Test
+    void aRenewalTakesKeysInOpenSslsOwnForm() throws Exception {
+        Tls open = Tls.load(ours.resolve("node"));
+        X509Certificate first = open.certificate();
+        Files.move(ours.resolve("node"), folder.resolve("first"));
+        rewriteAsSec1(ours.resolve("authority/ca.key"), Tls.AUTHORITY_FILE);
+        Certificates.create(ours, List.of(), YEAR.multipliedBy(2));
+        rewriteAsSec1(ours.resolve("node").resolve(Tls.KEY_FILE), Tls.CERTIFICATE_FILE);
+
+        assertThat(open.certificate().getNotAfter()).isAfter(first.getNotAfter());
+        assertThat(ask(node.address, ours.resolve("client"), Caller.ping(1))
+                        .join()
+                        .getResponsesCount())
+                .isOne();
+    }
+
+    private static void rewriteAsSec1(Path file, String certificate) throws Exception {
+        var holder = (X509CertificateHolder)
+                new PEMParser(new StringReader(Files.readString(file.resolveSibling(certificate)))).readObject();
+        var info = (PrivateKeyInfo) new PEMParser(new StringReader(Files.readString(file))).readObject();
+        var key = new ECPrivateKey(
+                256,
+                ECPrivateKey.getInstance(info.parsePrivateKey()).getKey(),
+                holder.getSubjectPublicKeyInfo().getPublicKeyData(),
+                info.getPrivateKeyAlgorithm().getParameters());
+        try (var out = new PemWriter(Files.newBufferedWriter(file))) {
+            out.writeObject(new PemObject("EC PRIVATE KEY", key.getEncoded()));
+        }
     }
 
     static Stream<Frame.Builder> onlyForNodes() {

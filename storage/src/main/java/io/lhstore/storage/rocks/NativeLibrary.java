@@ -32,14 +32,14 @@ public final class NativeLibrary {
 
     private NativeLibrary() {}
 
-    /** Where the temporary folder may hold no programs, as on a {@code noexec} mount, the spare one serves. */
+    /** Where the temporary folder is read-only, missing, or mounted {@code noexec}, the spare one serves. */
     static synchronized void load(Path spareFolder) throws IOException {
         if (loaded) {
             return;
         }
         try {
             loadFrom(Files.createTempDirectory(temporaryFolder(), "lhstore-rocksdb"));
-        } catch (UnsatisfiedLinkError inTemporary) {
+        } catch (IOException | UnsatisfiedLinkError inTemporary) {
             try {
                 loadFrom(Files.createDirectories(spareFolder));
             } catch (UnsatisfiedLinkError e) {
@@ -69,6 +69,9 @@ public final class NativeLibrary {
 
     /** How much more room the temporary folder needs for {@link #load}. It is often on the data's disk. */
     public static synchronized long bytesLacking() throws IOException {
+        if (!Files.isWritable(temporaryFolder())) {
+            return loaded ? 0 : UNPACKED_BYTES;
+        }
         long free = Files.getFileStore(temporaryFolder()).getUsableSpace();
         return loaded ? 0 : Math.max(0, UNPACKED_BYTES - free);
     }
