@@ -13,6 +13,7 @@ import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Latency;
 import io.lhstore.simulator.world.Loop;
+import io.lhstore.simulator.world.Processor;
 import io.lhstore.simulator.world.Wires;
 import io.lhstore.simulator.world.Wires.Port;
 import io.lhstore.simulator.world.World;
@@ -47,10 +48,14 @@ final class Client implements Wires.Endpoint, Transport {
 
     /** Every use of the engine starts from here. */
     void submit(Runnable input) {
-        loop.submit(() -> {
+        loop.submit(timed(input));
+    }
+
+    private Runnable timed(Runnable input) {
+        return () -> {
             engine.tick(world.now() / MILLI);
             input.run();
-        });
+        };
     }
 
     /** Completes on this client's thread, or never if the client dies. */
@@ -75,6 +80,7 @@ final class Client implements Wires.Endpoint, Transport {
 
     @Override
     public void send(String address, Frame frame) {
+        loop.spend(Processor.toSend(frame));
         cluster.wires.send(port, address, frame);
         if (seesRefusals && !cluster.host(address).isUp()) {
             world.after(MILLI, () -> submit(() -> engine.disconnected(address, "connection refused")));
@@ -99,6 +105,6 @@ final class Client implements Wires.Endpoint, Transport {
         for (Response response : frame.getResponsesList()) {
             history.forwarded(name, response.getForwards());
         }
-        submit(() -> engine.receive(((Host) from.endpoint()).self().getAddress(), frame));
+        loop.submit(timed(() -> engine.receive(((Host) from.endpoint()).self().getAddress(), frame)), Processor.toReceive(frame));
     }
 }

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -60,12 +61,9 @@ public final class Main {
         ControlScale.measure(nodes, buckets);
     }
 
-    @Command(mixinStandardHelpOptions = true, description = "Runs a crawl on many nodes, and counts its messages.")
-    void scale(
-            @Option(names = "--nodes", paramLabel = "N", defaultValue = "600", description = "Storage nodes.")
-                    int nodes,
-            @Option(names = "--seed", paramLabel = "SEED", defaultValue = "0") long seed) {
-        new Scale(nodes, seed, System.out::println).run();
+    @Command(mixinStandardHelpOptions = true, description = "Runs a crawl on many small, unequal machines.")
+    void scale(@Mixin Scale.Shape shape) {
+        new Scale(shape, System.out::println).run();
     }
 
     private int report(Result result) {

@@ -20,6 +20,11 @@ import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Violation;
 import io.lhstore.simulator.world.Wires.Port;
 import io.lhstore.simulator.world.World;
+import io.lhstore.simulator.world.Latency;
+import io.lhstore.simulator.world.Processor;
+import io.lhstore.simulator.world.Wires.Weather;
+import java.util.Collections;
+import picocli.CommandLine.Option;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,109 +40,170 @@ import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /**
- * A crawl in the proportions of 600 nodes, 2,000 workers and 150,000 transactions a second, on any number of nodes.
- * Processors take no time here, so it shows how messages grow with the cluster, and not what they cost.
+ * A crawl in the proportions of 600 nodes, 2,000 workers and 150,000 transactions a second, on any number of small
+ * virtual machines. Their processors differ by two times and pause, and that load keeps the weakest nearly busy.
  */
 final class Scale {
+    /** What to run. */
+    static final class Shape {
+        @Option(names = "--nodes", paramLabel = "N", description = "Storage nodes. Default: 30.")
+        int nodes = 30;
+
+        @Option(names = "--stores", paramLabel = "N", description = "Clients. Default: 10 for every 3 nodes.")
+        int stores;
+
+        @Option(names = "--rate", paramLabel = "N", description = "Transactions a second for each node. Default: 250.")
+        int rate = 250;
+
+        @Option(names = "--seconds", paramLabel = "N", description = "The length of a round. Default: 5.")
+        int seconds = 5;
+
+        @Option(names = "--rounds", paramLabel = "N", description = "Rounds at that rate. Default: 4.")
+        int rounds = 4;
+
+        @Option(names = "--flood", paramLabel = "N", description = "Then as many rounds at this rate, and two as before.")
+        int flood;
+
+        @Option(names = "--spread", paramLabel = "X", description = "The fastest processor over the slowest. Default: 2.")
+        double spread = 2;
+
+        @Option(names = "--faults", description = "End with dying workers, a failover and a lost machine.")
+        boolean faults;
+
+        @Option(names = "--seed", paramLabel = "SEED")
+        long seed;
+    }
+
     private static final int NODES_PER_MACHINE = 4;
-    private static final int NODES_PER_RELAY = 75;
-    private static final int PEAK_PER_NODE = 250;
-    private static final int PAGES_PER_NODE = 2000;
+    private static final int NODES_PER_RELAY = 25;
+    private static final int STORES_PER_GENERATOR = 10;
+    private static final int PAGES_PER_NODE = 20_000;
     private static final int SPLITS_SLEPT_THROUGH = 300;
-    private static final int BUCKET_BYTES = 32 << 10;
-    private static final String BALLAST = "b".repeat(2000);
+    private static final int BUCKET_BYTES = 64 << 10;
+    private static final String BALLAST = "b".repeat(4000);
+    /** Of the transactions, all of which read one row. */
+    private static final double POPULAR_SHARE = 0.01;
+
     private static final long PATIENCE = 300 * SECOND;
 
+    private static final Weather NETWORK = new Weather(0, 0, new Latency(MILLI, 0.1, 20 * MILLI));
+    private static final Hardware DISK = new Hardware(
+            new Latency(MILLI, 0.02, 30 * MILLI),
+            Latency.steady(200),
+            Latency.steady(200),
+            Latency.steady(MILLI),
+            Latency.steady(100));
+    private static final long LONGEST_NODE_PAUSE = 150 * MILLI;
+    private static final long LONGEST_GENERATOR_PAUSE = 400 * MILLI;
+    /** Of the machines that hold no buckets, which have more cores. */
+    private static final double LARGER_MACHINE = 2;
+
+    private final Shape shape;
     private final World world;
     private final Dice dice;
     private final Cluster cluster;
     private final Consumer<String> out;
-    private final int nodes;
     private final int nodesPerMachine;
     private final History history = new History();
     private final List<Worker> workers = new ArrayList<>();
     private final List<Worker> helpers = new ArrayList<>();
-    private final Histogram latencies = new Histogram(2);
+    private final List<Generator> generators = new ArrayList<>();
     private final Set<String> atRisk = new TreeSet<>();
-    private final Map<Port, Long> framesByNode = new LinkedHashMap<>();
-    private double popularShare;
-    private long clientFrames;
-    private long nodeFrames;
-    private long failures;
     private long values;
 
-    Scale(int nodes, long seed, Consumer<String> out) {
-        this.nodes = nodes;
+    Scale(Shape shape, Consumer<String> out) {
+        this.shape = shape;
         this.out = out;
-        world = new World(seed, null);
+        world = new World(shape.seed, null);
         dice = world.newDice();
         Settings settings =
-                Settings.DEFAULTS.with(Setting.RECENT_WRITE_SLOTS, 4096).with(Setting.REPAIR_MILLIS, 3000);
+                Settings.DEFAULTS.with(Setting.RECENT_WRITE_SLOTS, 16384).with(Setting.REPAIR_MILLIS, 3000);
         // With fewer machines, one would hold two replicas of some buckets, and could not be lost.
-        nodesPerMachine = nodes < 5 * NODES_PER_MACHINE ? 1 : NODES_PER_MACHINE;
-        cluster = new Cluster(world, settings, () -> Hardware.STEADY, nodesPerMachine, 1);
-        cluster.wires.tap(this::count);
+        nodesPerMachine = shape.nodes < 5 * NODES_PER_MACHINE ? 1 : NODES_PER_MACHINE;
+        cluster = new Cluster(world, settings, () -> DISK, nodesPerMachine, 1);
     }
 
-    private Frame count(Port from, Port to, Frame frame) {
-        if (from.endpoint() instanceof Client || to.endpoint() instanceof Client) {
-            clientFrames++;
-        } else if (from.endpoint() instanceof Host && to.endpoint() instanceof Host) {
-            nodeFrames++;
-        }
-        for (Port port : List.of(from, to)) {
-            if (port.endpoint() instanceof Host host && host.self().getRole() == Role.ANY) {
-                framesByNode.merge(port, 1L, Long::sum);
-            }
-        }
-        return frame;
-    }
-
-    void run() {
+    /** Returns what each round measured. */
+    List<Round.Figures> run() {
         start();
         int asleepAt = cluster.layout.buckets();
         growTo(asleepAt + SPLITS_SLEPT_THROUGH);
-        out.accept("%d nodes, %d clients, asleep while %d buckets became %d"
-                .formatted(nodes, workers.size(), asleepAt, cluster.layout.buckets()));
+        out.accept("%d nodes, %d clients in %d generators, asleep while %d buckets became %d"
+                .formatted(shape.nodes, workers.size(), generators.size(), asleepAt, cluster.layout.buckets()));
+        chargeForWork();
 
-        nodeFrames = 0;
-        world.run(SECOND);
-        out.accept("idle: %d frames a second from each node"
-                .formatted(nodeFrames / cluster.hosts().size()));
-        crawl("all wake at peak", PEAK_PER_NODE, SECOND);
-        // Secondary commits linger for up to a second, so only now do as many go out as are left for later, or more.
-        crawl("peak", PEAK_PER_NODE, SECOND / 2);
-        popularShare = 0.03;
-        crawl("peak, with a row that 3% read", PEAK_PER_NODE, SECOND / 4);
-        popularShare = 0;
-        Violation.unless(sum(Statistics::refusedThird) == 0, () -> "P4: a third forward was refused without faults");
-
-        world.after(100 * MILLI, this::breakThings);
-        crawl("faults, at a tenth", PEAK_PER_NODE / 10, 5 * SECOND);
-        world.await(PATIENCE, () -> new Health(cluster).unrest());
+        List<Round.Figures> figures = new ArrayList<>();
+        crawl("idle", 0, 1, figures);
+        crawl("crawl", shape.rate, shape.rounds, figures);
+        if (shape.flood > 0) {
+            crawl("flood", shape.flood, shape.rounds, figures);
+            long ended = world.now();
+            awaitWorkers();
+            out.accept("the backlog was gone after %.1f s".formatted((world.now() - ended) / (double) SECOND));
+            crawl("after", shape.rate, 2, figures);
+        }
+        if (shape.faults) {
+            world.after(100 * MILLI, this::breakThings);
+            crawl("faults", shape.rate / 10, 1, figures);
+        }
+        awaitWorkers();
+        world.await(PATIENCE, () -> shape.faults ? new Health(cluster).unrest() : null);
         List<String> keys = List.copyOf(atRisk);
         finish(helper(), (client, txn) -> txn.get(keys));
         var violations = history.finish();
         Violation.unless(violations.isEmpty(), violations::toString);
-        out.accept("whole again with %d buckets; %d reads checked, none wrong"
-                .formatted(cluster.layout.buckets(), history.readsChecked()));
+        out.accept("%d buckets; %d reads checked, none wrong".formatted(cluster.layout.buckets(), history.readsChecked()));
+        return figures;
     }
 
     private void start() {
-        IntStream.range(0, 5).forEach(i -> cluster.add(Role.CONTROL));
-        IntStream.range(0, nodes / NODES_PER_RELAY).forEach(i -> cluster.add(Role.RELAY));
-        IntStream.range(0, nodes).forEach(i -> cluster.add(Role.ANY));
+        IntStream.range(0, 3).forEach(i -> cluster.add(Role.CONTROL));
+        IntStream.range(0, shape.nodes / NODES_PER_RELAY).forEach(i -> cluster.add(Role.RELAY));
+        IntStream.range(0, shape.nodes).forEach(i -> cluster.add(Role.ANY));
         cluster.init(Parameters.newBuilder()
                 .setReplicas(3)
                 .setBucketBytes(BUCKET_BYTES)
                 .setRetentionMillis(60_000));
         world.await(PATIENCE, () -> new Health(cluster).groups());
-        while (workers.size() < nodes * 10 / 3) {
+        while (workers.size() < (shape.stores > 0 ? shape.stores : shape.nodes * 10 / 3)) {
             Worker worker = new Worker(new Client(cluster, history, "client" + workers.size(), Options.DEFAULT), true);
             workers.add(worker);
             worker.launch(() -> worker.transact(this::visit, true), done -> {});
         }
+        for (int first = 0; first < workers.size(); first += STORES_PER_GENERATOR) {
+            List<Worker> own = workers.subList(first, Math.min(workers.size(), first + STORES_PER_GENERATOR));
+            generators.add(new Generator(world, own, this::visit));
+        }
         awaitWorkers();
+    }
+
+    /** Only after the set-up, which would take long otherwise. The speeds are evenly spaced around 1, in random order. */
+    private void chargeForWork() {
+        cluster.wires.setWeather(NETWORK);
+        List<Double> speeds = new ArrayList<>();
+        for (int i = 0; i < shape.nodes; i++) {
+            speeds.add(StrictMath.pow(shape.spread, i / (shape.nodes - 1.0) - 0.5));
+        }
+        Collections.shuffle(speeds, dice);
+        for (Host host : cluster.hosts()) {
+            double speed = host.self().getRole() == Role.ANY ? speeds.removeLast() : LARGER_MACHINE;
+            host.runOn(new Processor(world.newDice(), speed, LONGEST_NODE_PAUSE));
+        }
+        // A few stores that offer a whole cluster's load would be on machines to match.
+        double speed = Math.max(1, (double) shape.nodes / workers.size());
+        generators.forEach(generator -> generator.runOn(new Processor(world.newDice(), speed, LONGEST_GENERATOR_PAUSE)));
+    }
+
+    private void crawl(String phase, int ratePerNode, int rounds, List<Round.Figures> figures) {
+        long duration = ratePerNode == 0 ? SECOND : shape.seconds * SECOND;
+        for (int i = 0; i < rounds; i++) {
+            Round round = new Round(cluster, generators);
+            double ratePerStore = (double) ratePerNode * shape.nodes / workers.size();
+            generators.forEach(generator -> generator.offer(ratePerStore, duration));
+            world.run(duration);
+            figures.add(round.end());
+            out.accept("%s at %d: %s".formatted(phase, ratePerNode, figures.getLast()));
+        }
     }
 
     private Worker helper() {
@@ -169,7 +235,7 @@ final class Scale {
     private CompletableFuture<?> visit(Client client, Recorded txn) {
         String page = row("page") + "/";
         String score = row("score") + "/";
-        String policy = dice.chance(popularShare) ? "popular/" : row("host") + "/";
+        String policy = dice.chance(POPULAR_SHARE) ? "popular/" : row("host") + "/";
         return txn.get(List.of(page, policy, score)).thenRun(() -> {
             for (String key : List.of(page, score, link(), link(), link())) {
                 txn.write(key, "v" + ++values);
@@ -185,73 +251,7 @@ final class Scale {
     }
 
     private String row(String kind) {
-        return kind + dice.nextInt(PAGES_PER_NODE * nodes);
-    }
-
-    private void crawl(String phase, int ratePerNode, long duration) {
-        List<Long> before = forwards();
-        latencies.reset();
-        framesByNode.clear();
-        clientFrames = 0;
-        nodeFrames = 0;
-        failures = 0;
-        long arrivals = (long) ratePerNode * nodes * duration / SECOND;
-        for (long i = 0; i < arrivals; i++) {
-            world.after(dice.nextLong(duration), this::arrive);
-        }
-        world.run(duration);
-        long framesOfClients = clientFrames;
-        long framesOfNodes = nodeFrames;
-        // Where control nodes share machines, a storage node may vote for the oracle, and has all its rounds to answer.
-        cluster.layout
-                .replicas(Groups.ORACLE)
-                .forEach(id -> framesByNode.remove(cluster.host(id).port()));
-        LongSummaryStatistics byNode =
-                framesByNode.values().stream().mapToLong(Long::longValue).summaryStatistics();
-        awaitWorkers();
-        List<Long> after = forwards();
-        out.accept(
-                ("%s: %d commits, %d failed; p99 %.1f ms, max %.0f ms; frames a commit: %.1f with clients, %.1f between"
-                                + " nodes, the busiest at %.1f times the mean; of %d requests %d forwarded once, %d twice, %d refused a third")
-                        .formatted(
-                                phase,
-                                latencies.getTotalCount(),
-                                failures,
-                                latencies.getValueAtPercentile(99) / (double) MILLI,
-                                latencies.getMaxValue() / (double) MILLI,
-                                framesOfClients / (double) arrivals,
-                                framesOfNodes / (double) arrivals,
-                                byNode.getMax() / byNode.getAverage(),
-                                after.get(0) - before.get(0),
-                                after.get(1) - before.get(1),
-                                after.get(2) - before.get(2),
-                                after.get(3) - before.get(3)));
-    }
-
-    private List<Long> forwards() {
-        return List.of(
-                sum(Statistics::requests),
-                sum(Statistics::forwardsOne),
-                sum(Statistics::forwardsTwo),
-                sum(Statistics::refusedThird));
-    }
-
-    private long sum(ToLongFunction<Statistics> count) {
-        return workers.stream()
-                .mapToLong(worker -> count.applyAsLong(worker.client.engine.statistics()))
-                .sum();
-    }
-
-    private void arrive() {
-        long start = world.now();
-        Worker worker = dice.pick(workers);
-        worker.launch(() -> worker.transact(this::visit, true), succeeded -> {
-            if (succeeded) {
-                latencies.recordValue(world.now() - start);
-            } else {
-                failures++;
-            }
-        });
+        return kind + dice.nextInt(PAGES_PER_NODE * shape.nodes);
     }
 
     /** At one instant: workers die at every stage, the oracle's leader crashes, and a machine is replaced. */

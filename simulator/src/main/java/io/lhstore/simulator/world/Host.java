@@ -50,6 +50,7 @@ public final class Host implements Wires.Endpoint {
     private boolean refusing;
 
     private @Nullable Boot boot;
+    private @Nullable Processor processor;
 
     public Host(
             World world, Wires wires, Member self, Supplier<List<String>> seeds, Settings settings, Hardware hardware) {
@@ -72,6 +73,19 @@ public final class Host implements Wires.Endpoint {
     /** It is told of each change to the rows of any disk of this machine. */
     public void setRowWitness(Consumer<RowChange> witness) {
         rowWitness = witness;
+    }
+
+    /** From now on, and after a restart too, the node's work takes time. */
+    public void runOn(Processor processor) {
+        this.processor = processor;
+        if (boot != null) {
+            boot.loop.runOn(processor);
+        }
+    }
+
+    /** For how long the running node's loop has been at work. */
+    public long busyMicros() {
+        return boot == null ? 0 : boot.loop.busyMicros();
     }
 
     /** Does nothing if the node is running, or the machine was destroyed. */
@@ -233,7 +247,7 @@ public final class Host implements Wires.Endpoint {
     public void arrive(Port from, Frame frame) {
         Boot receiver = boot;
         if (receiver != null) {
-            receiver.loop.submit(() -> exitIfRemoved(() -> receiver.node.receive(from.number(), frame)));
+            receiver.loop.submit(() -> exitIfRemoved(() -> receiver.node.receive(from.number(), frame)), Processor.toReceive(frame));
         } else if (refusing) {
             world.after(World.MILLI, () -> from.endpoint().reset(self.getAddress()));
         }
@@ -293,6 +307,7 @@ public final class Host implements Wires.Endpoint {
         final Node node;
 
         Boot() {
+            loop.runOn(processor);
             disk.log().setWitness(batch -> witness.accept(batch));
             disk.rows().setWitness(change -> rowWitness.accept(change));
             node = new Node(
@@ -311,11 +326,13 @@ public final class Host implements Wires.Endpoint {
 
         @Override
         public void send(String address, Frame frame) {
+            loop.spend(Processor.toSend(frame));
             wires.send(port, address, frame);
         }
 
         @Override
         public void reply(long connection, Frame frame) {
+            loop.spend(Processor.toSend(frame));
             wires.reply(port, connection, frame);
         }
 

@@ -2,8 +2,12 @@ package io.lhstore.simulator.world;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
-/** A process's one thread: it takes its inputs in batches, flushes after each, ticks, and can be paused or ended. */
+/**
+ * A process's one thread: it takes its inputs in batches, flushes after each, ticks, and can be paused or ended. Its work
+ * takes no time until it is given a {@link Processor}. From then on, what comes during a turn waits for the next one.
+ */
 public final class Loop {
     private final World world;
     private final Dice dice;
@@ -14,6 +18,11 @@ public final class Loop {
     private boolean tickWaiting;
     private int pauses;
     private boolean ended;
+    private @Nullable Processor processor;
+    private boolean inTurn;
+    private long waitingWork;
+    private long sendingWork;
+    private long busyMicros;
 
     public Loop(World world, Dice dice, Latency gathering, Runnable flush) {
         this.world = world;
@@ -44,8 +53,28 @@ public final class Loop {
         });
     }
 
+    public void runOn(@Nullable Processor processor) {
+        this.processor = processor;
+        waitingWork = 0;
+    }
+
+    /** The time that all its turns have taken. */
+    public long busyMicros() {
+        return busyMicros;
+    }
+
+    /** From the flush: the turn ends this much work later. */
+    public void spend(long work) {
+        sendingWork += work;
+    }
+
     public void submit(Runnable input) {
+        submit(input, Processor.TASK);
+    }
+
+    public void submit(Runnable input, long work) {
         if (!ended) {
+            waitingWork += work;
             inputs.add(input);
             wake();
         }
@@ -70,7 +99,7 @@ public final class Loop {
     }
 
     private void wake() {
-        if (!scheduled && pauses == 0) {
+        if (!scheduled && !inTurn && pauses == 0) {
             scheduled = true;
             world.after(gathering.draw(dice), () -> {
                 scheduled = false;
@@ -80,7 +109,11 @@ public final class Loop {
     }
 
     private void drain() {
-        if (pauses > 0 || inputs.isEmpty()) {
+        if (pauses > 0 || inputs.isEmpty() || inTurn) {
+            return;
+        }
+        if (processor != null) {
+            takeTurn(processor);
             return;
         }
         while (!inputs.isEmpty()) {
@@ -89,5 +122,30 @@ public final class Loop {
         if (!ended) {
             flush.run();
         }
+    }
+
+    private void takeTurn(Processor on) {
+        int count = inputs.size();
+        inTurn = true;
+        afterWork(on, waitingWork, () -> {
+            for (int i = 0; i < count && !ended; i++) {
+                inputs.remove().run();
+            }
+            sendingWork = 0;
+            if (!ended) {
+                flush.run();
+            }
+            afterWork(on, sendingWork, () -> {
+                inTurn = false;
+                drain();
+            });
+        });
+        waitingWork = 0;
+    }
+
+    private void afterWork(Processor on, long work, Runnable next) {
+        long duration = on.duration(world.now(), work);
+        busyMicros += duration;
+        world.after(duration, next);
     }
 }

@@ -1,0 +1,148 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.MILLI;
+import static io.lhstore.simulator.world.World.SECOND;
+
+import io.lhstore.client.Statistics;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.protocol.wire.Impairment;
+import io.lhstore.protocol.wire.Member.Role;
+import io.lhstore.simulator.world.Host;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+
+/** Measures a cluster and its generators, from its making to {@link #end}. */
+final class Round {
+    /** The median and the largest of some values. */
+    record Spread(double median, double worst) {
+        static Spread of(List<Double> values) {
+            List<Double> sorted = values.stream().sorted().toList();
+            return sorted.isEmpty() ? new Spread(0, 0) : new Spread(sorted.get(sorted.size() / 2), sorted.getLast());
+        }
+
+        @Override
+        public String toString() {
+            return "%.0f/%.0f".formatted(median, worst);
+        }
+    }
+
+    /** Rates are for each second and storage node. Latencies, in milliseconds, are spread over the generators. */
+    record Figures(
+            double commits,
+            long failed,
+            long dropped,
+            int troubledGenerators,
+            Spread p50,
+            Spread p99,
+            Spread busyPercent,
+            Spread frames,
+            long refusals,
+            long forwarded,
+            long refusedThird,
+            long slowNodes) {
+        @Override
+        public String toString() {
+            return ("%.0f commits/s/node; %d failed, %d dropped in %d generators; median/worst: p50 %s ms, p99 %s ms,"
+                            + " loop %s%%, frames/s %s; %d shed, %d forwarded, %d refused a third; %d slow nodes")
+                    .formatted(
+                            commits,
+                            failed,
+                            dropped,
+                            troubledGenerators,
+                            p50,
+                            p99,
+                            busyPercent,
+                            frames,
+                            refusals,
+                            forwarded,
+                            refusedThird,
+                            slowNodes);
+        }
+    }
+
+    private record Reading(long busyMicros, long frames, long refusals) {
+        static Reading of(Host host) {
+            return new Reading(
+                    host.busyMicros(), count(host, Counter.FRAMES_SENT), count(host, Counter.OVERLOAD_REFUSALS));
+        }
+
+        private static long count(Host host, Counter counter) {
+            return host.isUp()
+                    ? host.inspect().getCountersOrDefault(counter.name().toLowerCase(Locale.ROOT), 0)
+                    : 0;
+        }
+    }
+
+    private final Cluster cluster;
+    private final List<Generator> generators;
+    private final List<Host> nodes;
+    private final List<Reading> readings;
+    private final long began;
+    private final long forwarded;
+    private final long refusedThird;
+
+    Round(Cluster cluster, List<Generator> generators) {
+        this.cluster = cluster;
+        this.generators = generators;
+        nodes = cluster.running().stream()
+                .filter(host -> host.self().getRole() == Role.ANY)
+                .toList();
+        readings = nodes.stream().map(Reading::of).toList();
+        began = cluster.world.now();
+        forwarded = forwarded();
+        refusedThird = sum(Statistics::refusedThird);
+        generators.forEach(Generator::takeEnded);
+    }
+
+    Figures end() {
+        double seconds = (cluster.world.now() - began) / (double) SECOND;
+        List<Generator.Ended> ended =
+                generators.stream().map(Generator::takeEnded).toList();
+        List<Histogram> latencies = ended.stream().map(own -> own.latencies).toList();
+        List<Double> busy = new ArrayList<>();
+        List<Double> frames = new ArrayList<>();
+        long refusals = 0;
+        for (int i = 0; i < nodes.size(); i++) {
+            Reading now = Reading.of(nodes.get(i));
+            busy.add(100 * (now.busyMicros - readings.get(i).busyMicros) / (seconds * SECOND));
+            frames.add((now.frames - readings.get(i).frames) / seconds);
+            refusals += Math.max(0, now.refusals - readings.get(i).refusals);
+        }
+        return new Figures(
+                latencies.stream().mapToLong(Histogram::getTotalCount).sum() / seconds / nodes.size(),
+                ended.stream().mapToLong(own -> own.failed).sum(),
+                ended.stream().mapToLong(own -> own.dropped).sum(),
+                (int) ended.stream().filter(own -> own.failed + own.dropped > 0).count(),
+                percentile(latencies, 50),
+                percentile(latencies, 99),
+                Spread.of(busy),
+                Spread.of(frames),
+                refusals,
+                forwarded() - forwarded,
+                sum(Statistics::refusedThird) - refusedThird,
+                cluster.layout.members().stream()
+                        .filter(member -> member.getImpairment() != Impairment.UNIMPAIRED)
+                        .count());
+    }
+
+    private static Spread percentile(List<Histogram> latencies, int percent) {
+        return Spread.of(latencies.stream()
+                .map(own -> own.getValueAtPercentile(percent) / (double) MILLI)
+                .toList());
+    }
+
+    private long forwarded() {
+        return sum(Statistics::forwardsOne) + sum(Statistics::forwardsTwo);
+    }
+
+    private long sum(ToLongFunction<Statistics> count) {
+        return generators.stream()
+                .flatMap(generator -> generator.workers.stream())
+                .mapToLong(worker -> count.applyAsLong(worker.client.engine.statistics()))
+                .sum();
+    }
+}
