@@ -105,6 +105,8 @@ final class Client implements Wires.Endpoint, Transport {
         for (Response response : frame.getResponsesList()) {
             history.forwarded(name, response.getForwards());
         }
-        loop.submit(timed(() -> engine.receive(((Host) from.endpoint()).self().getAddress(), frame)), Processor.toReceive(frame));
+        loop.submit(
+                timed(() -> engine.receive(((Host) from.endpoint()).self().getAddress(), frame)),
+                Processor.toReceive(frame));
     }
 }

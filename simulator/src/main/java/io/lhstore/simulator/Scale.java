@@ -4,40 +4,32 @@ import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 
 import io.lhstore.checker.History;
-import io.lhstore.client.Statistics;
 import io.lhstore.client.engine.CommitStage;
 import io.lhstore.client.engine.Options;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Groups;
-import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Member.Role;
 import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.simulator.Programs.Program;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Hardware;
 import io.lhstore.simulator.world.Host;
-import io.lhstore.simulator.world.Violation;
-import io.lhstore.simulator.world.Wires.Port;
-import io.lhstore.simulator.world.World;
 import io.lhstore.simulator.world.Latency;
 import io.lhstore.simulator.world.Processor;
+import io.lhstore.simulator.world.Violation;
 import io.lhstore.simulator.world.Wires.Weather;
-import java.util.Collections;
-import picocli.CommandLine.Option;
+import io.lhstore.simulator.world.World;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Collections;
 import java.util.List;
-import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.HdrHistogram.Histogram;
+import picocli.CommandLine.Option;
 
 /**
  * A crawl in the proportions of 600 nodes, 2,000 workers and 150,000 transactions a second, on any number of small
@@ -61,10 +53,16 @@ final class Scale {
         @Option(names = "--rounds", paramLabel = "N", description = "Rounds at that rate. Default: 4.")
         int rounds = 4;
 
-        @Option(names = "--flood", paramLabel = "N", description = "Then as many rounds at this rate, and two as before.")
+        @Option(
+                names = "--flood",
+                paramLabel = "N",
+                description = "Then as many rounds at this rate, and two as before.")
         int flood;
 
-        @Option(names = "--spread", paramLabel = "X", description = "The fastest processor over the slowest. Default: 2.")
+        @Option(
+                names = "--spread",
+                paramLabel = "X",
+                description = "The fastest processor over the slowest. Default: 2.")
         double spread = 2;
 
         @Option(names = "--faults", description = "End with dying workers, a failover and a lost machine.")
@@ -152,7 +150,8 @@ final class Scale {
         finish(helper(), (client, txn) -> txn.get(keys));
         var violations = history.finish();
         Violation.unless(violations.isEmpty(), violations::toString);
-        out.accept("%d buckets; %d reads checked, none wrong".formatted(cluster.layout.buckets(), history.readsChecked()));
+        out.accept(
+                "%d buckets; %d reads checked, none wrong".formatted(cluster.layout.buckets(), history.readsChecked()));
         return figures;
     }
 
@@ -191,7 +190,8 @@ final class Scale {
         }
         // A few stores that offer a whole cluster's load would be on machines to match.
         double speed = Math.max(1, (double) shape.nodes / workers.size());
-        generators.forEach(generator -> generator.runOn(new Processor(world.newDice(), speed, LONGEST_GENERATOR_PAUSE)));
+        generators.forEach(
+                generator -> generator.runOn(new Processor(world.newDice(), speed, LONGEST_GENERATOR_PAUSE)));
     }
 
     private void crawl(String phase, int ratePerNode, int rounds, List<Round.Figures> figures) {

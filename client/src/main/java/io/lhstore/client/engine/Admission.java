@@ -4,7 +4,6 @@ import io.lhstore.client.UnavailableException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -18,19 +17,14 @@ final class Admission {
     private record Waiter(CompletableFuture<Void> admitted, long arrival, long deadline) {}
 
     private final Timers timers;
-    private final IntPredicate hasRoom;
     private final IntUnaryOperator toHold;
     private int limit;
     private final Timers.Chore expiry;
     private final Queue<Waiter> queue = new ArrayDeque<>();
     private int inProgress;
 
-    /**
-     * @param hasRoom given the number in progress, whether the cluster can take another
-     * @param toHold given the same, how many should wait briefly although there is room
-     */
-    Admission(Timers timers, int limit, IntPredicate hasRoom, IntUnaryOperator toHold) {
-        this.hasRoom = hasRoom;
+    /** @param toHold given the number in progress, how many should wait briefly although there is room */
+    Admission(Timers timers, int limit, IntUnaryOperator toHold) {
         this.toHold = toHold;
         this.timers = timers;
         this.limit = limit;
@@ -75,7 +69,7 @@ final class Admission {
     }
 
     private boolean isOpen() {
-        return inProgress < limit && hasRoom.test(inProgress);
+        return inProgress < limit;
     }
 
     /** Holding back must not use up a short timeout. */

@@ -32,7 +32,6 @@ final class Calls {
 
     private static final int GOODBYE_MILLIS = 1000;
 
-    final Congestion congestion = new Congestion();
     private final Timers timers;
     private final Peers peers;
     private final Router router;
@@ -85,10 +84,6 @@ final class Calls {
 
     boolean isClosed() {
         return closed != null;
-    }
-
-    int pending() {
-        return pending.size();
     }
 
     /** Sends a request once and asks for no answer. */
@@ -162,9 +157,6 @@ final class Calls {
             case OK, CONFLICT, ROLLED_BACK, UNDECIDED, TOO_OLD, NOT_PENDING -> {
                 cancel(call);
                 backoff.answered();
-                if (!call.request.hasTurn()) {
-                    congestion.answered(timers.now() - call.sentAt, pending.size());
-                }
                 call.answered.accept(response);
             }
             case INVALID, FORBIDDEN, UNSUPPORTED, UNRECOGNIZED ->

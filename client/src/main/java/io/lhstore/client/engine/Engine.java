@@ -47,13 +47,8 @@ public final class Engine {
         this.calls = new Calls(timers, peers, router, backoff, tally);
         this.oracle = new Oracle(timers, calls);
         this.renewals = new Renewals(timers, calls);
-        this.admission = new Admission(timers, options.maxTransactions(), this::hasRoom, restraint::toHold);
-        this.readAdmission = new Admission(timers, READS_AT_ONCE, this::hasRoom, inProgress -> 0);
-    }
-
-    /** A wait for a turn is no work for the cluster. */
-    private boolean hasRoom(int inProgress) {
-        return calls.congestion.hasRoom(inProgress, calls.pending() + oracle.awaited() - restraint.waiters());
+        this.admission = new Admission(timers, options.maxTransactions(), restraint::toHold);
+        this.readAdmission = new Admission(timers, READS_AT_ONCE, inProgress -> 0);
     }
 
     /** Sets the time, in milliseconds from any origin, and does what is due. */

@@ -55,15 +55,6 @@ final class Oracle {
         return waiter.timestamp;
     }
 
-    /** How many timestamps have been asked for and not yet given. */
-    int awaited() {
-        int count = waiting.size();
-        for (List<Waiter> batch : inFlight.values()) {
-            count += batch.size();
-        }
-        return count;
-    }
-
     void hold(Txn txn, long timestamp) {
         open.put(txn, timestamp);
         oldestOpen = oldestOpen == 0 ? timestamp : Math.min(oldestOpen, timestamp);

@@ -247,7 +247,8 @@ public final class Host implements Wires.Endpoint {
     public void arrive(Port from, Frame frame) {
         Boot receiver = boot;
         if (receiver != null) {
-            receiver.loop.submit(() -> exitIfRemoved(() -> receiver.node.receive(from.number(), frame)), Processor.toReceive(frame));
+            receiver.loop.submit(
+                    () -> exitIfRemoved(() -> receiver.node.receive(from.number(), frame)), Processor.toReceive(frame));
         } else if (refusing) {
             world.after(World.MILLI, () -> from.endpoint().reset(self.getAddress()));
         }
