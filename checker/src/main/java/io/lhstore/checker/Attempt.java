@@ -111,7 +111,13 @@ public final class Attempt implements AutoCloseable {
     /** The commit is about to begin. */
     public void committing() {
         synchronized (history) {
-            Fate pending = new Fate(toString(), start, history.newest(), history::report);
+            committing(history.newest());
+        }
+    }
+
+    void committing(long after) {
+        synchronized (history) {
+            Fate pending = new Fate(toString(), start, after, history::report);
             fate = pending;
             writes.forEach((key, value) -> history.versions(key).add(this, pending, value));
         }

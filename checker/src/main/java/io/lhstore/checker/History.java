@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.PriorityQueue;
@@ -57,6 +58,17 @@ public final class History {
         Attempt attempt = new Attempt(this, client, tick(), newest, start);
         open.add(attempt);
         return attempt;
+    }
+
+    /** A backup was restored, with this commit timestamp, into a cluster that had no key. It may be told at any time. */
+    public synchronized void restored(Map<String, String> backup, long commit) {
+        Attempt restore = new Attempt(this, "restore", tick(), 0, commit - 1);
+        open.add(restore);
+        issued(restore, commit - 1);
+        restore.scanned(List.of());
+        backup.forEach(restore::write);
+        restore.committing(commit - 1);
+        restore.committed(commit);
     }
 
     /** A reply said that its request had been forwarded this often. */

@@ -133,12 +133,18 @@ final class Validation {
         for (Response.Entry entry : entries) {
             if (!Keys.isValid(entry.getKey()) || Keys.ORDER.compare(previous, entry.getKey()) >= 0) {
                 return "a key of the load is malformed or out of order";
-            } else if (entry.getValue().isEmpty() || entry.getValue().size() > Limits.STORED_VALUE_BYTES) {
+            } else if (entry.getValue().isEmpty() != Notices.isInternal(entry.getKey())
+                    || entry.getValue().size() > Limits.STORED_VALUE_BYTES) {
                 return "a value of the load is malformed or too long";
             }
             previous = entry.getKey();
         }
-        return header(request);
+        return isRouted(request) ? null : "the bucket or forward count is out of range";
+    }
+
+    static @Nullable String job(RequestOrBuilder request) {
+        long timestamp = request.getAdmin().getJob().getSubmit().getRestore().getBackupTimestamp();
+        return timestamp == 0 || isTimestamp(timestamp) ? null : "the backup's timestamp is out of range";
     }
 
     static @Nullable String hold(RequestOrBuilder request) {

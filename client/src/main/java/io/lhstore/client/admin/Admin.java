@@ -131,6 +131,10 @@ public final class Admin {
         return new Backups(copying()::direct);
     }
 
+    public Restores restores() {
+        return new Restores(cluster);
+    }
+
     /** For the code of backup and restore. */
     public Copying copying() {
         return new Copying(driver, cluster);

@@ -82,7 +82,8 @@ final class Diagnosis {
         List<Status.Node> nodes =
                 Survey.members(layout).stream().map(this::node).toList();
 
-        List<String> problems = new ArrayList<>();
+        List<String> closed = RestoreReport.problems(survey);
+        List<String> problems = new ArrayList<>(closed);
         outages.forEach((trouble, groups) -> problems.add(name(groups) + ": " + trouble));
         nodes.forEach(node -> describe(node, problems));
         weaknesses.forEach((trouble, groups) -> problems.add(name(groups) + ": " + trouble));
@@ -95,6 +96,7 @@ final class Diagnosis {
         return new Status(
                 nodes.stream().allMatch(node -> node.up() && !hasBadDisk(node.id()))
                         && refilling.isEmpty()
+                        && closed.isEmpty()
                         && observers.stream().noneMatch(ObserverHealth::behind)
                         && underReplicated == 0
                         && leaderless == 0,

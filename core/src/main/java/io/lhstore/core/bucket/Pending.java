@@ -150,6 +150,18 @@ public final class Pending implements BucketListener {
         }
     }
 
+    /** It was pending when a backup was taken. */
+    void restore(ByteString notice, long commit) {
+        if (isDefined(Notices.observer(notice))) {
+            changed(notice, commit);
+        }
+    }
+
+    /** The ledger goes with the rows. */
+    void clear() {
+        removeAll(_ -> true);
+    }
+
     void define(ObserverSet newer) {
         observers = newer;
         runs.keySet().removeIf(observer -> !isDefined(observer));

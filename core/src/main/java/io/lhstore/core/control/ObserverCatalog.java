@@ -23,17 +23,29 @@ final class ObserverCatalog {
     /** Returns the objection, if there is one. */
     @Nullable
     String define(ObserverDefinition wanted) {
-        List<ObserverDefinition> all = without(wanted.getName());
-        if (all.size() < observers.getObserversCount()) {
+        String objection = objection(wanted);
+        if (objection == null && !has(wanted.getName())) {
+            List<ObserverDefinition> all = without(wanted.getName());
+            all.add(wanted);
+            replace(all);
+        }
+        return objection;
+    }
+
+    boolean has(String name) {
+        return without(name).size() < observers.getObserversCount();
+    }
+
+    @Nullable
+    String objection(ObserverDefinition wanted) {
+        if (has(wanted.getName())) {
             return observers.getObserversList().contains(wanted)
                     ? null
                     : "the observer " + wanted.getName() + " is defined for other columns: drop it first";
         }
-        if (all.size() >= Limits.OBSERVERS) {
+        if (observers.getObserversCount() >= Limits.OBSERVERS) {
             return "a cluster has at most " + Limits.OBSERVERS + " observers";
         }
-        all.add(wanted);
-        replace(all);
         return null;
     }
 

@@ -1,6 +1,7 @@
 package io.lhstore.core.io;
 
 import io.lhstore.protocol.wire.Activity;
+import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.Response;
 import java.util.List;
@@ -19,6 +20,9 @@ public interface Surroundings {
     default Response.Builder run(Errand errand) {
         return Response.newBuilder().setCode(Response.Code.UNSUPPORTED);
     }
+
+    /** This node is to carry the job on. It is told so several times a second, for as long as that holds. */
+    default void carry(ClusterJob job) {}
 
     /** What will stop the node or its clients unless somebody acts. */
     default List<String> warnings() {

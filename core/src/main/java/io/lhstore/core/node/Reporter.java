@@ -13,6 +13,7 @@ import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.Restorations;
 import io.lhstore.protocol.wire.Condition;
 import io.lhstore.protocol.wire.Directive;
 import io.lhstore.protocol.wire.GroupFact;
@@ -73,6 +74,9 @@ final class Reporter {
         if (!period.isDue()) {
             return;
         }
+        context.layout.jobs().stream()
+                .filter(job -> job.getCarrier() == context.self())
+                .forEach(context.surroundings::carry);
         Report report = report();
         int leader = directory.leaderOf(Groups.CONTROL);
         if (++unanswered > PATIENCE) {
@@ -230,10 +234,13 @@ final class Reporter {
                 || (replica.raft().leading() != null && context.layout.placement(replica.group()) == null);
     }
 
-    private static GroupFact fact(Replica replica, Machine machine) {
+    private GroupFact fact(Replica replica, Machine machine) {
         LogPoint applied = replica.raft().appliedPoint();
-        return GroupFact.newBuilder()
-                .setGroup(replica.group())
+        GroupFact.Builder fact = GroupFact.newBuilder();
+        if (machine instanceof Bucket bucket && Restorations.running(context.layout.jobs()) != null) {
+            fact.setRestore(bucket.availability().step());
+        }
+        return fact.setGroup(replica.group())
                 .setLevel(machine.level())
                 .setConfiguration(applied.getConfiguration())
                 .setConfigIndex(applied.getConfigurationIndex())
@@ -248,6 +255,7 @@ final class Reporter {
         return last == null
                 || fact.getGroup() == Groups.ORACLE
                 || last.getClean() != fact.getClean()
+                || !last.getRestore().equals(fact.getRestore())
                 || Math.abs(last.getBytes() - fact.getBytes()) > last.getBytes() / 50
                 || placement == null
                 || placement.getLevel() != fact.getLevel()

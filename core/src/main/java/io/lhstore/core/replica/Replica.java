@@ -338,6 +338,9 @@ public final class Replica {
                 service.beat();
             }
             service.flush(heartbeat);
+            if (heartbeat && service.conclude()) {
+                pause();
+            }
         }
         if (heartbeat) {
             raft.configuration().getVotersList().forEach(replicas.beats::share);

@@ -1,6 +1,7 @@
 package io.lhstore.core.replica;
 
 import io.lhstore.core.runtime.Context;
+import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.raft.Tuning;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ final class Rota {
     private long tableVersion;
     private long fence;
     private long observers;
+    private List<ClusterJob> jobs = List.of();
     private boolean fit = true;
 
     Rota(Context context, Replicas replicas, Tuning tuning) {
@@ -77,10 +79,12 @@ final class Rota {
         boolean wasFit = fit;
         fit = context.fitness.isFit(context.self()) && !context.log.isStalled();
         if (fit != wasFit
+                || !jobs.equals(context.layout.jobs())
                 || fence != context.layout.fence()
                 || observers != context.layout.observers().getVersion()) {
             observers = context.layout.observers().getVersion();
             fence = context.layout.fence();
+            jobs = context.layout.jobs();
             all.stream().filter(replica -> replica.raft().leading() != null).forEach(this::rouse);
         }
         if (tableVersion != 0 && tableVersion != context.layout.version()) {

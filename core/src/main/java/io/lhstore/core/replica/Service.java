@@ -19,7 +19,12 @@ public interface Service {
         return false;
     }
 
-    /** The tenure ends in this step, for a split or a hand-over. */
+    /** Asked at each heartbeat. If true, it has proposed what must be its last, and the tenure ends. */
+    default boolean conclude() {
+        return false;
+    }
+
+    /** The tenure ends in this step, as for a split or a hand-over. */
     default void surrender() {}
 
     /** Proposes what has gathered. With {@code all}, also what could have waited. */

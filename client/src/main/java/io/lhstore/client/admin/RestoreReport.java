@@ -1,0 +1,62 @@
+package io.lhstore.client.admin;
+
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.Restorations;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.JobProgress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** What {@code status} says of an unfinished restore, and of ranges that await their data. */
+final class RestoreReport {
+    private static final int RANGES_NAMED = 4;
+
+    private RestoreReport() {}
+
+    static List<String> problems(Survey survey) {
+        List<String> problems = new ArrayList<>();
+        ClusterJob job = Restorations.running(survey.layout().jobs());
+        List<Range> awaiting = Restores.awaiting(survey);
+        if (job != null) {
+            problems.add(describe(job));
+        } else if (!awaiting.isEmpty()) {
+            problems.add(name(awaiting) + " lost the data, and no key there is served. Fill it with `lhstore recover"
+                    + " --accept-loss --backup PLACE`, or give it up with `lhstore recover --open-empty`.");
+        }
+        return problems;
+    }
+
+    private static String describe(ClusterJob job) {
+        JobProgress progress = job.getProgress();
+        String stage = switch (job.getRestore().getPhase()) {
+            case CLOSING -> "closing the buckets";
+            case LOADING ->
+                "%,d of %,d files are %s"
+                        .formatted(
+                                progress.getPartsDone(),
+                                progress.getParts(),
+                                progress.getChecking() ? "checked" : "loaded");
+            case OPENING -> "opening the buckets";
+            case UNDOING, UNRECOGNIZED -> "removing what it has loaded";
+        };
+        return "job %d, %s, is unfinished: %s. %s served until it ends.%s%s `lhstore restore --abandon` gives it up."
+                .formatted(
+                        job.getId(),
+                        Restorations.describe(job.getRestore()),
+                        stage,
+                        Restorations.isWhole(job.getRestore()) ? "No key is" : "No key of those buckets is",
+                        job.getAttended() ? " It goes on only while its command runs." : "",
+                        job.getTrouble().isEmpty() ? "" : " Its last try failed: " + job.getTrouble() + ".");
+    }
+
+    private static String name(List<Range> ranges) {
+        String named = ranges.stream()
+                .limit(RANGES_NAMED)
+                .map(range -> "%016x-%016x".formatted(range.first(), range.last()))
+                .collect(Collectors.joining(", "));
+        return (ranges.size() == 1 ? "the hash range " + named + " has" : "the hash ranges " + named)
+                + (ranges.size() > RANGES_NAMED ? " and " + (ranges.size() - RANGES_NAMED) + " more" : "")
+                + (ranges.size() == 1 ? "" : " have");
+    }
+}

@@ -1,0 +1,146 @@
+package io.lhstore.client.admin;
+
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.driver.Driver;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.RangeSet;
+import io.lhstore.protocol.Restorations;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.ClusterJob.State;
+import io.lhstore.protocol.wire.JobOrder;
+import io.lhstore.protocol.wire.KeyGap;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.RestorePlan;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * The restore that the cluster is carrying on, and the hash ranges that await their data. {@link Backups} begins
+ * restores. All but {@link #awaiting} needs the admin certificate under TLS.
+ */
+public final class Restores {
+    private static final int LONGEST_POLL_MILLIS = 250;
+
+    private final Cluster cluster;
+
+    Restores(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** The ranges that serve no keys, as far as their leaders answer: they have lost their data, or are being restored. */
+    public List<Range> awaiting() {
+        return awaiting(cluster.survey(Cluster.BRIEF));
+    }
+
+    static List<Range> awaiting(Survey survey) {
+        RangeSet closed = new RangeSet();
+        survey.infos().stream()
+                .flatMap(info -> info.getClosedList().stream())
+                .forEach(range -> closed.add(new Range(range.getFirst(), range.getLast())));
+        return closed.ranges();
+    }
+
+    /** The restore that runs or, if none does, that ran last. */
+    public Optional<ClusterJob> newest() {
+        return Optional.ofNullable(Restorations.newest(order(JobOrder.newBuilder())));
+    }
+
+    /** Opens the ranges that await their data without it, for good, and returns them. */
+    public List<Range> openEmpty() {
+        List<Range> ranges = awaiting();
+        if (!ranges.isEmpty()) {
+            RestorePlan.Builder plan = RestorePlan.newBuilder();
+            ranges.forEach(range ->
+                    plan.addRanges(KeyGap.newBuilder().setFirst(range.first()).setLast(range.last())));
+            ClusterJob.Builder wanted = ClusterJob.newBuilder().setCommand(new SecureRandom().nextLong());
+            requireDone(await(submit(wanted.setRestore(plan).build()), job -> {}));
+        }
+        return ranges;
+    }
+
+    /**
+     * Ends the unfinished restore, and waits until all that it has loaded is gone. Returns false if there is none.
+     *
+     * @throws RefusedException if it has loaded everything, and is opening the cluster
+     */
+    public boolean abandon() {
+        ClusterJob job = Restorations.running(order(JobOrder.newBuilder()));
+        if (job == null) {
+            return false;
+        }
+        ClusterJob end = await(job, running -> {
+            if (running.getRestore().getPhase() != RestorePlan.Phase.UNDOING) {
+                order(running, JobOrder.newBuilder().setAbandon(true));
+            }
+        });
+        if (end.getRestore().getPhase() != RestorePlan.Phase.UNDOING) {
+            throw new RefusedException("the restore had loaded everything, and has ended");
+        }
+        return true;
+    }
+
+    /** Has the cluster record the job, or joins the same one if that runs. */
+    public ClusterJob submit(ClusterJob wanted) {
+        List<ClusterJob> jobs = order(JobOrder.newBuilder());
+        while (true) {
+            ClusterJob running = Restorations.running(jobs);
+            if (running != null) {
+                ClusterJob joined = order(running, JobOrder.newBuilder().setJoin(wanted));
+                if (Restorations.isSame(joined.getRestore(), wanted.getRestore())
+                        && joined.getRound() == running.getRound()) {
+                    return joined;
+                }
+            }
+            long newest = jobs.stream().mapToLong(ClusterJob::getRound).max().orElse(0);
+            JobOrder.Builder order = JobOrder.newBuilder().setRound(newest);
+            jobs = order(running == null ? order.setSubmit(wanted) : order);
+            ClusterJob made = Restorations.newest(jobs);
+            if (made != null && made.getId() > newest && made.getCommand() == wanted.getCommand()) {
+                return made;
+            }
+        }
+    }
+
+    /** Gives the job as it has ended. Until then, the listener hears how it stands several times a second. */
+    public ClusterJob await(ClusterJob job, Consumer<ClusterJob> listener) {
+        ClusterJob now = job;
+        for (long waited = 0; now.getState() == State.RUNNING; now = order(now, JobOrder.newBuilder())) {
+            listener.accept(now);
+            long pause = Math.min(20 + waited / 8, LONGEST_POLL_MILLIS);
+            Cluster.pause(pause);
+            waited += pause;
+        }
+        return now;
+    }
+
+    public static void requireDone(ClusterJob ended) {
+        if (ended.getState() != State.DONE) {
+            throw new RefusedException(
+                    ended.getState() == State.FAILED ? ended.getFailure() : "the restore was abandoned");
+        }
+    }
+
+    /** Gives the job as it is after the order, which does nothing if the job has ended or started over. */
+    public ClusterJob order(ClusterJob job, JobOrder.Builder order) {
+        return order(order.setRound(job.getRound())).stream()
+                .filter(now -> now.getId() == job.getId())
+                .findFirst()
+                .orElseThrow(() -> new RefusedException("the cluster has no record of that restore any more"));
+    }
+
+    public List<ClusterJob> order(JobOrder.Builder order) {
+        Request.Builder request =
+                Request.newBuilder().setAdmin(AdminRequest.newBuilder().setJob(order));
+        return Driver.join(cluster.ask(null, request)).getJobsList();
+    }
+
+    /** Whether some bucket shows a transaction above the timestamp. */
+    public boolean isWrittenSince(long timestamp) {
+        return cluster.survey(Cluster.FULL).infos().stream()
+                .flatMap(info -> info.getReplicasList().stream())
+                .anyMatch(replica -> replica.getGroup() >= 0 && replica.getNewest() > timestamp);
+    }
+}

@@ -1,0 +1,34 @@
+package io.lhstore.core.control;
+
+import io.lhstore.core.runtime.PeerContext.Question;
+import io.lhstore.protocol.wire.ClusterJob;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What the control group's leader does for one kind of job. One of each kind runs at a time. */
+interface JobKind {
+    /** Returns why the job can't begin, or null. */
+    @Nullable
+    String admit(ClusterJob.Builder job);
+
+    /** Returns why the wanted job is not the one that runs, or null. It may tell that one where its input is now. */
+    @Nullable
+    String join(ClusterJob.Builder running, ClusterJob wanted);
+
+    /** Whether it waits for its carrier. */
+    boolean hasWork(ClusterJob.Builder job);
+
+    /** Its carrier has done all the work. */
+    void finish(ClusterJob.Builder job);
+
+    /** It is to end as failed or, without a failure, as abandoned. Returns why it can't, or null. */
+    @Nullable
+    String stop(ClusterJob.Builder job, String failure);
+
+    /** It has a new round. */
+    void startOver(ClusterJob.Builder job);
+
+    /** Takes the steps that need no carrier, and ends the job. Returns why it must start over, or null. */
+    @Nullable
+    String review(ClusterJob.Builder job, Consumer<Question> ask);
+}

@@ -1,0 +1,176 @@
+package io.lhstore.core.control;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.runtime.PeerContext.Question;
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.ClusterJob.State;
+import io.lhstore.protocol.wire.GroupFact;
+import io.lhstore.protocol.wire.JobOrder;
+import io.lhstore.protocol.wire.JobProgress;
+import io.lhstore.protocol.wire.Member;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster's jobs, with the changes that the table does not show yet. It records them, has a live node carry each
+ * on, and ignores what comes late. What a job does is up to its {@link JobKind}.
+ */
+final class Jobs {
+    /** Every delta of the table carries them. */
+    private static final int ENDED_KEPT = 4;
+
+    private final Layout layout;
+    private final RestorePhases restore;
+    private final List<ClusterJob.Builder> jobs = new ArrayList<>();
+
+    Jobs(Layout layout, ObserverCatalog catalog) {
+        this.layout = layout;
+        restore = new RestorePhases(catalog);
+        layout.jobs().forEach(job -> jobs.add(job.toBuilder()));
+    }
+
+    List<ClusterJob> all() {
+        return jobs.stream().map(ClusterJob.Builder::build).toList();
+    }
+
+    void hear(GroupFact fact) {
+        restore.hear(fact);
+    }
+
+    /** Returns why not, or null. An order about a round that is over is no error: its sender sees that in the answer. */
+    @Nullable
+    String grant(JobOrder order) {
+        if (order.hasSubmit()) {
+            return order.getRound() == newestRound() ? submit(order.getSubmit().toBuilder()) : null;
+        }
+        for (ClusterJob.Builder job : jobs) {
+            if (job.getRound() == order.getRound() && job.getState() == State.RUNNING) {
+                return direct(job, order);
+            } else if (job.getRound() == order.getRound() && order.hasReported()) {
+                job.setReported(true);
+            }
+        }
+        return null;
+    }
+
+    private @Nullable String submit(ClusterJob.Builder wanted) {
+        if (wanted.getPlanCase() == ClusterJob.PlanCase.PLAN_NOT_SET) {
+            return "this node does not know that kind of job";
+        }
+        if (jobs.stream().anyMatch(job -> job.getState() == State.RUNNING && kind(job) == kind(wanted))) {
+            return null;
+        }
+        String objection = kind(wanted).admit(wanted);
+        if (objection == null) {
+            long id = nextRound();
+            jobs.add(wanted.setId(id).setRound(id).setState(State.RUNNING));
+            List<ClusterJob.Builder> ended =
+                    jobs.stream().filter(job -> job.getState() != State.RUNNING).toList();
+            jobs.removeAll(ended.subList(0, Math.max(0, ended.size() - ENDED_KEPT)));
+        }
+        return objection;
+    }
+
+    private @Nullable String direct(ClusterJob.Builder job, JobOrder order) {
+        JobKind kind = kind(job);
+        if (order.hasAbandon()) {
+            return kind.stop(job, "");
+        } else if (order.hasJoin()) {
+            String objection = kind.join(job, order.getJoin());
+            if (objection == null) {
+                job.setAttended(order.getJoin().getAttended())
+                        .setCommand(order.getJoin().getCommand());
+            }
+            return objection;
+        } else if (!kind.hasWork(job)) {
+            return null;
+        }
+        switch (order.getActionCase()) {
+            case PROGRESS -> noteProgress(job, order.getProgress());
+            case TROUBLE -> noteTrouble(job, order.getTrouble());
+            case FINISH -> kind.finish(job.setProgress(order.getFinish()));
+            case START_OVER -> startOver(job, order.getStartOver());
+            case FAIL -> {
+                // Work that has been done is given up only by an operator.
+                if (job.getRound() == job.getId()
+                        && job.getProgress().getCheckpoint().isEmpty()) {
+                    return kind.stop(job, order.getFail());
+                }
+                noteTrouble(job, order.getFail());
+            }
+            case SUBMIT, JOIN, ABANDON, REPORTED, ACTION_NOT_SET -> {}
+        }
+        return null;
+    }
+
+    /** A carrier that has only just begun knows no checkpoint yet. */
+    private static void noteProgress(ClusterJob.Builder job, JobProgress progress) {
+        ByteString checkpoint = job.getProgress().getCheckpoint();
+        if (!progress.getCheckpoint().isEmpty() && !progress.getCheckpoint().equals(checkpoint)) {
+            job.clearTrouble();
+        }
+        if (!progress.getCheckpoint().isEmpty() || checkpoint.isEmpty()) {
+            job.setProgress(progress);
+        }
+    }
+
+    /** The trouble may be the carrier's own, so another has the next try. */
+    private void noteTrouble(ClusterJob.Builder job, String trouble) {
+        job.setTrouble(trouble).setTries(job.getTries() + 1).setCarrier(carrierAfter(job.getCarrier()));
+    }
+
+    private void startOver(ClusterJob.Builder job, String reason) {
+        job.setRound(nextRound()).clearProgress().setTrouble(reason).setTries(job.getTries() + 1);
+        kind(job).startOver(job);
+    }
+
+    /** To be called every tick. */
+    void review(Consumer<Question> ask) {
+        for (ClusterJob.Builder job : jobs) {
+            String spoiled = job.getState() == State.RUNNING ? kind(job).review(job, ask) : null;
+            if (spoiled != null) {
+                startOver(job, spoiled);
+            }
+            if (job.getState() != State.RUNNING) {
+                job.clearCarrier().clearTrouble().getProgressBuilder().clearCheckpoint();
+            } else if (job.getAttended() || !kind(job).hasWork(job)) {
+                job.clearCarrier();
+            } else if (!mayCarry(layout.member(job.getCarrier()))) {
+                job.setCarrier(carrierAfter(job.getCarrier()));
+            }
+        }
+    }
+
+    private int carrierAfter(int node) {
+        List<Integer> able = layout.members().stream()
+                .filter(Jobs::mayCarry)
+                .map(Member::getId)
+                .toList();
+        return able.stream().filter(id -> id > node).findFirst().orElse(able.isEmpty() ? 0 : able.getFirst());
+    }
+
+    private static boolean mayCarry(@Nullable Member member) {
+        return member != null
+                && member.getRole() == Member.Role.ANY
+                && (member.getState() == Member.State.UP || member.getState() == Member.State.DRAINING);
+    }
+
+    private long newestRound() {
+        return jobs.stream().mapToLong(ClusterJob.Builder::getRound).max().orElse(0);
+    }
+
+    /** A control group that is rebuilt may forget a job, but its table's version jumps past all that were. */
+    private long nextRound() {
+        return Math.max(newestRound(), layout.version()) + 1;
+    }
+
+    private JobKind kind(ClusterJob.Builder job) {
+        return switch (job.getPlanCase()) {
+            case RESTORE -> restore;
+            case PLAN_NOT_SET -> throw new IllegalStateException("job " + job.getId() + " has no plan");
+        };
+    }
+}
