@@ -1,0 +1,27 @@
+# promtool test rules alerts-test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: one alert for an observer, however many nodes have its backlog, and none for a short lag
+    interval: 1m
+    input_series:
+      - {series: 'lhstore_observer_age_seconds{job="lhstore", instance="a", observer="links"}', values: 0+60x20}
+      - {series: 'lhstore_observer_age_seconds{job="lhstore", instance="b", observer="links"}', values: 0+60x20}
+      - {series: 'lhstore_observer_age_seconds{job="lhstore", instance="a", observer="score"}', values: 0 200 200 0x17}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: LhstoreObserverBehind, exp_alerts: []}
+      - eval_time: 10m
+        alertname: LhstoreObserverBehind
+        exp_alerts:
+          - exp_labels: {job: lhstore, observer: links, severity: warning}
+            exp_annotations: {summary: observer links is behind}
+  - name: a restart is no alert, and a node that stays away is
+    interval: 1m
+    input_series:
+      - {series: 'up{job="lhstore", instance="a"}', values: 1 1 0 1 1}
+      - {series: 'up{job="lhstore", instance="b"}', values: 1 0 0 0 0}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: LhstoreNodeDown
+        exp_alerts:
+          - exp_labels: {job: lhstore, instance: b, severity: warning}
+            exp_annotations: {summary: b does not answer}

@@ -1,0 +1,65 @@
+# Alert rules for Prometheus. They expect the scrape job of docs/monitoring.md, named lhstore.
+groups:
+  - name: lhstore
+    rules:
+      - alert: LhstoreNodeDown
+        expr: up{job="lhstore"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+      - alert: LhstoreNodeUnhealthy
+        expr: lhstore_healthy == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is not healthy: its /health says why"}
+      - alert: LhstoreNoLeader
+        expr: lhstore_replicas_leaderless > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "replicas on {{ $labels.instance }} know no leader: see lhstore status"}
+      - alert: LhstoreDiskFull
+        expr: lhstore_disk_full == 1
+        labels: {severity: critical}
+        annotations: {summary: "the disk of {{ $labels.instance }} is full"}
+      - alert: LhstoreDiskFilling
+        expr: predict_linear(lhstore_disk_free_bytes[6h], 24 * 3600) < 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "the disk of {{ $labels.instance }} will be full within a day"}
+      - alert: LhstoreDiskStuck
+        expr: lhstore_disk_stuck == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "the disk of {{ $labels.instance }} does not answer"}
+      - alert: LhstoreNodeImpaired
+        expr: lhstore_impaired == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is given nothing to lead: see lhstore status"}
+      - alert: LhstoreNodeBusy
+        expr: rate(lhstore_loop_turn_seconds_sum[5m]) > 0.8
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is over 80% busy"}
+      - alert: LhstoreRepairHeldUp
+        expr: max by (job) (lhstore_held_up_seconds{work="repair"}) > 300
+        labels: {severity: critical}
+        annotations: {summary: "repair stands still: lhstore status names the cause"}
+      - alert: LhstoreWorkHeldUp
+        expr: max by (job, work) (lhstore_held_up_seconds{work!="repair"}) > 3600
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.work }} stands still: lhstore status names the cause"}
+      - alert: LhstoreObserverBehind
+        expr: max by (job, observer) (lhstore_observer_age_seconds) > 120
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "observer {{ $labels.observer }} is behind"}
+      - alert: LhstoreObserverFailing
+        expr: sum by (job, observer) (lhstore_observer_failing_keys) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "runs of observer {{ $labels.observer }} fail: lhstore observers names the keys"}
+      - alert: LhstoreCertificateExpiring
+        expr: lhstore_certificate_expiry_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "the certificate of {{ $labels.instance }} ends within 30 days"}
