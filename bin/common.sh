@@ -1,3 +1,4 @@
+# shellcheck disable=SC2154 # The script that sources this sets $root.
 # Sourced by the scripts beside it, after they set $root: finds Java 25 and keeps a checkout's build current.
 
 fail() {
