@@ -71,7 +71,7 @@ public final class ControlService implements Service {
             call.reply(controller.onAdmin(order));
             return;
         }
-        String objection = controller.holds.grant(order.getHold(), context.clock.wall());
+        String objection = controller.holds.grant(order.getHold(), context.now(), context.clock.wall());
         if (objection != null) {
             tenure.confirm(() -> call.reply(Response.Code.INVALID, objection));
         } else {
@@ -81,7 +81,7 @@ public final class ControlService implements Service {
 
     @Override
     public void tick() {
-        controller.holds.expire(context.clock.wall());
+        controller.holds.expire(context.now(), context.clock.wall());
         if (!changing && controller.holds.all().equals(layout.holds())) {
             List<NamedHold> durable = layout.holds();
             awaitingHolds.forEach(call ->

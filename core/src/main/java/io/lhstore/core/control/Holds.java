@@ -4,14 +4,26 @@ import io.lhstore.protocol.wire.HoldOrder;
 import io.lhstore.protocol.wire.NamedHold;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** The named holds, with the changes that the table does not show yet. A wrong clock can only end one early or late. */
+/**
+ * The named holds, with the changes that the table does not show yet. Their time is counted in ticks, so a step of the
+ * time of day ends none: it only moves the end that the table shows.
+ */
 final class Holds {
     /** Every delta of the table carries them all. */
     private static final int MOST = 100;
+
+    /** The table is corrected once the time of day has moved this far against the ticks. */
+    private static final long DRIFT_MILLIS = 10_000;
+
+    /** By the node's own time. */
+    private final Map<String, Long> ends = new HashMap<>();
 
     /** The oldest first. */
     private final List<NamedHold> holds;
@@ -34,19 +46,28 @@ final class Holds {
                 : Math.min(collectable, holds.getFirst().getTimestamp());
     }
 
-    void expire(long wallMillis) {
-        holds.removeIf(hold -> hold.getUntilMillis() <= wallMillis);
+    void expire(long now, long wallMillis) {
+        holds.forEach(hold -> ends.putIfAbsent(hold.getName(), now + hold.getUntilMillis() - wallMillis));
+        ends.values().removeIf(end -> end <= now);
+        holds.removeIf(hold -> !ends.containsKey(hold.getName()));
+        holds.replaceAll(hold -> {
+            long until = wallMillis + Objects.requireNonNull(ends.get(hold.getName())) - now;
+            return Math.abs(until - hold.getUntilMillis()) < DRIFT_MILLIS
+                    ? hold
+                    : hold.toBuilder().setUntilMillis(until).build();
+        });
     }
 
     /** Returns why not, or null. */
     @Nullable
-    String grant(HoldOrder order, long wallMillis) {
+    String grant(HoldOrder order, long now, long wallMillis) {
         NamedHold held = holds.stream()
                 .filter(hold -> hold.getName().equals(order.getName()))
                 .findFirst()
                 .orElse(null);
         if (order.getMillis() == 0) {
             holds.remove(held);
+            ends.remove(order.getName());
             return null;
         }
         if (held != null && order.getTimestamp() != 0 && order.getTimestamp() != held.getTimestamp()) {
@@ -60,6 +81,7 @@ final class Holds {
             return "there are " + MOST + " holds already";
         }
         holds.remove(held);
+        ends.put(order.getName(), now + order.getMillis());
         holds.add(NamedHold.newBuilder()
                 .setName(order.getName())
                 .setTimestamp(held == null ? order.getTimestamp() : held.getTimestamp())

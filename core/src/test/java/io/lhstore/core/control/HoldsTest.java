@@ -1,0 +1,39 @@
+package io.lhstore.core.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.protocol.wire.HoldOrder;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HoldsTest {
+    private static final long HOUR = 3600_000;
+    private static final long NOON = 500_000 * HOUR;
+
+    private final Holds holds = new Holds(List.of(), () -> 0);
+
+    HoldsTest() {
+        holds.grant(HoldOrder.newBuilder().setName("audit").setTimestamp(7).setMillis(HOUR).build(), 0, NOON);
+    }
+
+    @Test
+    void aHoldLastsItsTimeWhereverTheClockJumps() {
+        holds.expire(1000, NOON + 24 * HOUR);
+        assertThat(holds.all().getFirst().getUntilMillis()).isEqualTo(NOON + 25 * HOUR - 1000);
+        holds.expire(HOUR - 1, NOON - HOUR);
+        assertThat(holds.limit(100)).isEqualTo(7);
+        holds.expire(HOUR, NOON - HOUR);
+        assertThat(holds.all()).isEmpty();
+    }
+
+    @Test
+    void aNewLeaderGoesOnWithWhatIsLeft() {
+        holds.expire(HOUR / 2, NOON + 24 * HOUR);
+        Holds next = new Holds(holds.all(), () -> 0);
+        next.expire(5, NOON + 24 * HOUR);
+        next.expire(HOUR / 2, NOON + 24 * HOUR);
+        assertThat(next.all()).hasSize(1);
+        next.expire(HOUR / 2 + 5, NOON + 24 * HOUR);
+        assertThat(next.all()).isEmpty();
+    }
+}
