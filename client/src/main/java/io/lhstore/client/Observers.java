@@ -97,12 +97,14 @@ public interface Observers {
         void close();
     }
 
-    /** @param columnPrefix empty if only triggers notify it */
+    /** An observer. It has no column prefix if only triggers notify it. */
     record Definition(String name, Optional<byte[]> columnPrefix) {}
 
     record Notification(String observer, Key key) {}
 
     /**
+     * How one observer is doing.
+     *
      * @param age of the oldest change that is pending
      * @param runs that have committed since it was defined
      * @param workers that have been heard from in the last few seconds
@@ -118,6 +120,6 @@ public interface Observers {
             long failing,
             List<Failure> failures) {}
 
-    /** @param count how many runs in a row have failed under the bucket's present leader */
+    /** A key, with how many of its runs in a row have failed under the bucket's present leader. */
     record Failure(Key key, int count, String message) {}
 }

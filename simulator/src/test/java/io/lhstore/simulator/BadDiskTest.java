@@ -81,7 +81,7 @@ class BadDiskTest extends Script {
         stuck.hang(List.of(lane));
         await(write(someone, "first", everyBucket));
         // An old outcome is not known in memory, so this needs a read.
-        ask(stuck, request(everyBucket[0], 1).setCheck(Request.Check.getDefaultInstance()));
+        var _ = ask(stuck, request(everyBucket[0], 1).setCheck(Request.Check.getDefaultInstance()));
         seconds(5);
 
         assertThat(stuck.inspect().getCondition().getDiskStuck()).isTrue();

@@ -108,7 +108,7 @@ class CompatibilityTest extends Script {
                 request ->
                         request.getForwards() == 1 && request.getUnknownFields().equals(NEWER_FIELD));
 
-        var unused = ask(followers(0).getFirst(), getAt("a/", timestamp()).setUnknownFields(NEWER_FIELD));
+        var _ = ask(followers(0).getFirst(), getAt("a/", timestamp()).setUnknownFields(NEWER_FIELD));
 
         until("it is forwarded whole", forwarded::hasCaught);
         forwarded.release();

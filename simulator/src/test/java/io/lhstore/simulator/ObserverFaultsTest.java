@@ -92,7 +92,7 @@ class ObserverFaultsTest extends Script {
         startObserved(3);
         Hold<RaftMessage> spills =
                 hold(RaftMessage.class, message -> !spilledIn(message).isEmpty());
-        var unused = write(
+        var _ = write(
                 someone, "1", IntStream.range(0, 12).mapToObj(i -> "row/" + i).toArray(String[]::new));
         until("a spill is proposed", spills::hasCaught);
         ByteString notice = spilledIn(spills.caught.getFirst().message()).getFirst();

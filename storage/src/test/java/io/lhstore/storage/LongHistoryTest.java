@@ -39,7 +39,7 @@ class LongHistoryTest {
                 }
                 Rows.Export export = folder.rows().export(Range.ALL);
                 int count = 0;
-                for (List<RowChange> part; !(part = export.next(1 << 20)).isEmpty(); ) {
+                for (List<RowChange> part = export.next(1 << 20); !part.isEmpty(); part = export.next(1 << 20)) {
                     for (RowChange change : part) {
                         assertThat(change).isEqualTo(numbered(++count));
                     }

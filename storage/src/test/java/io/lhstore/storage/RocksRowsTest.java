@@ -237,9 +237,9 @@ class RocksRowsTest extends RowsContract {
         } else {
             writeAll(count / 4, i -> version(key("row" + 4 * i, ""), 20, null));
         }
-        AtomicLong safePoint = new AtomicLong(1 << 30);
+        long safePoint = 1 << 30;
         while (fileBytes.getAsLong() > live * 9 / 10) {
-            rows.collect(safePoint.incrementAndGet());
+            rows.collect(++safePoint);
             Thread.sleep(10);
         }
         assertThat(drain(restart().export(Range.ALL)).size()).isCloseTo(count * 3 / 4, withinPercentage(2));

@@ -31,7 +31,7 @@ public final class Backlogs {
         return ask(engine, ranges, new ArrayList<>());
     }
 
-    /** @param snapshot if not 0, the answer lists the notices in memory that belong to it */
+    /** One bucket's answer. If the snapshot is not 0, it lists the notices in memory that belong to that. */
     public static CompletableFuture<BucketBacklog> of(Engine engine, long position, long snapshot) {
         return engine.call(request(position, snapshot), engine.deadline()).thenApply(response -> {
             StoreException failure = failure(response);

@@ -140,7 +140,7 @@ final class SlowNodes {
     }
 
     private int points(Pace pace, double usualMillis) {
-        double limit = Math.max(floorMillis, TIMES_THE_MEDIAN * usualMillis);
+        double limit = Math.max((double) floorMillis, TIMES_THE_MEDIAN * usualMillis);
         if (floorMillis == 0 || pace.lateness() <= limit) {
             return -1;
         }

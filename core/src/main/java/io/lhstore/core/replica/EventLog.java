@@ -1,7 +1,9 @@
 package io.lhstore.core.replica;
 
 import io.lhstore.protocol.Groups;
+import java.util.EnumMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -25,8 +27,8 @@ final class EventLog {
 
     private final LongSupplier clock;
     private final Consumer<String> out;
-    private final int[] aboutBuckets = new int[Kind.values().length];
-    private final int[] aboutOthers = new int[Kind.values().length];
+    private final Map<Kind, Integer> aboutBuckets = new EnumMap<>(Kind.class);
+    private final Map<Kind, Integer> aboutOthers = new EnumMap<>(Kind.class);
     private long periodEnd = PERIOD_MILLIS;
 
     EventLog(LongSupplier clock, Consumer<String> out) {
@@ -35,8 +37,8 @@ final class EventLog {
     }
 
     void note(Kind kind, int group, Supplier<String> what) {
-        int[] lines = Groups.isBucket(group) ? aboutBuckets : aboutOthers;
-        if (++lines[kind.ordinal()] <= LINES_PER_PERIOD) {
+        Map<Kind, Integer> lines = Groups.isBucket(group) ? aboutBuckets : aboutOthers;
+        if (lines.merge(kind, 1, Integer::sum) <= LINES_PER_PERIOD) {
             out.accept(Groups.name(group) + ": " + what.get());
         }
     }
@@ -56,9 +58,9 @@ final class EventLog {
         }
     }
 
-    private static int omitted(int[] lines, Kind kind) {
-        int omitted = Math.max(0, lines[kind.ordinal()] - LINES_PER_PERIOD);
-        lines[kind.ordinal()] = 0;
+    private static int omitted(Map<Kind, Integer> lines, Kind kind) {
+        int omitted = Math.max(0, lines.getOrDefault(kind, 0) - LINES_PER_PERIOD);
+        lines.remove(kind);
         return omitted;
     }
 }

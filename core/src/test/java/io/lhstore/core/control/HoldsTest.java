@@ -13,7 +13,14 @@ class HoldsTest {
     private final Holds holds = new Holds(List.of(), () -> 0);
 
     HoldsTest() {
-        holds.grant(HoldOrder.newBuilder().setName("audit").setTimestamp(7).setMillis(HOUR).build(), 0, NOON);
+        holds.grant(
+                HoldOrder.newBuilder()
+                        .setName("audit")
+                        .setTimestamp(7)
+                        .setMillis(HOUR)
+                        .build(),
+                0,
+                NOON);
     }
 
     @Test

@@ -28,7 +28,7 @@ class AnswerFlowTest {
             serve(id % queued.length, id);
         }
         for (int turn = 0; turn < 100; turn++) {
-            assertThat(total()).isLessThan(ROOM + 2 * VALUE.size());
+            assertThat(total()).isLessThan(ROOM + 2L * VALUE.size());
             flow.flushed();
             Arrays.fill(queued, 0);
             flow.resume();

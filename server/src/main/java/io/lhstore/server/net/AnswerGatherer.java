@@ -34,8 +34,7 @@ final class AnswerGatherer {
         if (!waiting.isEmpty()) {
             List<Connection> due = waiting;
             waiting = new ArrayList<>();
-            Future<?> unused =
-                    loop.schedule(() -> due.forEach(Connection::stopWaiting), WAIT_MICROS, TimeUnit.MICROSECONDS);
+            Future<?> _ = loop.schedule(() -> due.forEach(Connection::stopWaiting), WAIT_MICROS, TimeUnit.MICROSECONDS);
         }
     }
 }

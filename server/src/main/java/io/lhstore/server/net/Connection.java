@@ -165,7 +165,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 thread = target;
                 moving = false;
             });
-            loop.register(arrived);
+            var _ = loop.register(arrived);
         });
     }
 
@@ -220,7 +220,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             refuse("it sent what only a node may send, with the " + role + " certificate");
         } else if (!admitted && !frame.getCaller().isEmpty()) {
             network.calledBy(frame.getCaller(), this);
-        } else if (!toPeer && !admitted && !(admitted = network.admitClient(channel))) {
+        } else if (!toPeer && !isAdmitted()) {
             turnAway(frame);
         } else {
             if (!toPeer) {
@@ -240,6 +240,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
         } else {
             owner.arrived(this, frame, decoder.lastFrameBytes());
         }
+    }
+
+    private boolean isAdmitted() {
+        admitted = admitted || network.admitClient(channel);
+        return admitted;
     }
 
     private void turnAway(Frame frame) {

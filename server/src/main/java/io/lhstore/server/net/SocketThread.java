@@ -53,7 +53,7 @@ final class SocketThread extends PacedLoop {
     }
 
     void stop() {
-        Future<?> unused = shutdownGracefully(0, 0, TimeUnit.SECONDS);
+        Future<?> _ = shutdownGracefully(0, 0, TimeUnit.SECONDS);
     }
 
     /** From this thread. */

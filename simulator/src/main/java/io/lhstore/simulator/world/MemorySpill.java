@@ -23,7 +23,7 @@ final class MemorySpill implements Spill {
             return List.of();
         }
         int end = skip + 1;
-        long left = bytes - entries.get(skip).getSerializedSize();
+        long left = (long) bytes - entries.get(skip).getSerializedSize();
         while (end < entries.size() && entries.get(end).getSerializedSize() <= left) {
             left -= entries.get(end++).getSerializedSize();
         }

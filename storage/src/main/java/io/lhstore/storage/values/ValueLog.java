@@ -284,6 +284,7 @@ public final class ValueLog implements AutoCloseable {
         }
     }
 
+    @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer at a time.
     private void write(ValueFile file, ByteBuffer bytes) {
         int offset = file.length;
         file.length = offset + whenThereIsRoom(bytes.limit(), () -> Disk.write(file.channel, offset, bytes.rewind()));
