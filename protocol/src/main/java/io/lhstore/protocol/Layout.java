@@ -41,7 +41,10 @@ public final class Layout {
         if (table.getVersion() <= version() || table.getSince() > version()) {
             return false;
         }
-        if (version() == 0) {
+        // The first change from a rebuilt control group lists everything. What else the lost one added never was.
+        if (version() == 0 || Generations.isReplaced(version(), table.getVersion())) {
+            members.clear();
+            memberVersions = new long[0];
             placements = new Placements(table.getParameters().getReplicas());
         }
         header = table.toBuilder()

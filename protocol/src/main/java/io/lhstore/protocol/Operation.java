@@ -45,6 +45,7 @@ public enum Operation {
     // At level 1, since a cluster that has lost a majority can't finish an upgrade.
     REBUILD(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::rebuild),
     FIND_COMMITS(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::none),
+    ADOPT(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::none),
     TRUST(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::none),
 
     /** From a newer release. */
@@ -129,6 +130,7 @@ public enum Operation {
             case REMOVE -> REMOVE;
             case CONFIGURE -> CONFIGURE;
             case TRUST -> TRUST;
+            case ADOPT -> ADOPT;
             case DEFINE_OBSERVER -> DEFINE_OBSERVER;
             case DROP_OBSERVER -> DROP_OBSERVER;
             case REBUILD -> REBUILD;

@@ -49,6 +49,7 @@ final class Checkpoints {
                 Messages.parseCopy(Checkpoint.parser(), environment.rows().checkpoint());
         long rowsSequence = environment.rows().sequence();
         membership.ownership.restore(checkpoint.getOwner());
+        context.setLineage(checkpoint.getLineage());
         follow(checkpoint.getTable());
         context.raiseSafePoint(checkpoint.getSafePoint());
         checkpoint.getReplicasList().forEach(replicas::restore);
@@ -82,6 +83,7 @@ final class Checkpoints {
         Checkpoint.Builder checkpoint = Checkpoint.newBuilder()
                 .setTable(context.layout.whole())
                 .setSafePoint(context.safePoint())
+                .setLineage(context.lineage())
                 .setOwner(membership.ownership.owner());
         List<Encoding> saved = replicas.save();
         long sequence = context.log.sync();
@@ -127,6 +129,8 @@ final class Checkpoints {
                 follow(record.getTable());
             } else if (record.hasOwner()) {
                 membership.ownership.restore(record.getOwner());
+            } else if (record.hasLineage()) {
+                context.setLineage(record.getLineage());
             } else if (record.hasSafePoint()) {
                 context.raiseSafePoint(record.getSafePoint());
             } else {

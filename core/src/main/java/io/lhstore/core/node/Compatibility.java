@@ -39,7 +39,7 @@ final class Compatibility {
     /** Whether the frame may be acted on. A node that is too old gets no table and no vote, and its word counts for nothing. */
     boolean admits(Frame frame) {
         boolean fromClient = frame.getFrom() == 0 && frame.getPeerCount() == 0;
-        long cluster = context.layout.parameters().getCluster();
+        long cluster = context.generation();
         if (fromClient || (cluster != 0 && frame.getCluster() != 0 && frame.getCluster() != cluster)) {
             return true;
         }

@@ -13,6 +13,7 @@ import io.lhstore.protocol.wire.BucketState;
 import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.Directive;
 import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Lineage;
 import io.lhstore.protocol.wire.LogPoint;
 import io.lhstore.protocol.wire.LogRecord;
 import io.lhstore.protocol.wire.Member;
@@ -76,7 +77,7 @@ final class Membership {
                         && context.layout.replicas(replica.group()).contains(context.self()));
     }
 
-    /** A node that was given up is told so, since it may be among others like it, with a control group of their own. */
+    /** A node that was removed is told so, since it may be among others like it, with a control group of their own. */
     boolean turnsAway(Frame frame) {
         Member sender =
                 frame.getTableVersion() < context.layout.version() ? context.layout.member(frame.getFrom()) : null;
@@ -133,17 +134,17 @@ final class Membership {
      * @param admit gets a node that needs an id from the control group
      */
     void receive(Frame frame, PeerMessage message, Consumer<Member> admit) {
-        welcomed |= isMember() && frame.getCluster() == cluster();
+        welcomed |= isMember() && frame.getCluster() == context.generation();
         if (message.hasWelcome()) {
-            onWelcome(frame.getFrom(), message.getWelcome());
+            onWelcome(frame, message.getWelcome());
         } else if (message.hasPledgeRequest()) {
             founding.onRequest(message.getPledgeRequest());
         } else if (message.hasPledge()) {
             founding.onAnswer(message.getPledge());
         } else if (message.hasJoin() && isMember()) {
             answerJoin(message.getJoin(), message.getTablePage(), admit);
-        } else if (message.hasJoin() && frame.getCluster() != 0) {
-            onInvitation(frame.getCluster(), message.getJoin());
+        } else if (message.hasJoin() && frame.getCluster() != 0 && !Seeds.isGreeting(message.getJoin())) {
+            onInvitation(frame.hasLineage() ? frame.getLineage().getCluster() : frame.getCluster(), message.getJoin());
         }
     }
 
@@ -207,11 +208,11 @@ final class Membership {
         }
     }
 
-    private void onWelcome(int from, Table table) {
+    private void onWelcome(Frame frame, Table table) {
         long cluster = table.getParameters().getCluster();
         if (isMember()) {
             if (!welcomed) {
-                seeds.heardForeigner(from);
+                seeds.heardForeigner(frame.getFrom());
             }
         } else if (table.getSince() != 0) {
             seeds.heard(cluster);
@@ -219,9 +220,21 @@ final class Membership {
             Table whole = tables.receive(table);
             Member listed = whole == null ? null : listed(whole.getMembersList(), started.getAddress());
             if (whole != null && listed != null) {
+                if (frame.hasLineage()) {
+                    enterGeneration(frame.getLineage());
+                }
                 enter(whole, listed);
             }
         }
+    }
+
+    void enterGeneration(Lineage lineage) {
+        context.setLineage(lineage);
+        context.log.append(LogRecord.newBuilder().setLineage(lineage).build());
+    }
+
+    void greet(String address) {
+        seeds.greet(address, self());
     }
 
     /** Takes a newer table, from the control group or from this node's own log. */

@@ -47,6 +47,7 @@ public final class Node {
     private final Router router;
     private final Membership membership;
     private final Compatibility compatibility;
+    private final Succession succession;
     private final Reporter reporter;
     private final Checkpoints checkpoints;
     private final Upkeep upkeep;
@@ -73,6 +74,7 @@ public final class Node {
         Directory directory = new Directory(context, replicas);
         router = new Router(context, replicas, directory, admission);
         membership = new Membership(self, seeds, context, replicas);
+        succession = new Succession(context, membership, environment.network());
         reporter = new Reporter(context, replicas, membership, directory, router);
         checkpoints = new Checkpoints(context, environment, replicas, membership);
         upkeep = new Upkeep(context, replicas, environment.log());
@@ -91,11 +93,10 @@ public final class Node {
 
     /** From a client or a peer. Answers to a client go to the same connection number. */
     public void receive(long connection, Frame frame) {
-        if (!compatibility.admits(frame)) {
+        if (succession.turnsAway(frame) || !compatibility.admits(frame)) {
             return;
         }
-        long cluster = context.layout.parameters().getCluster();
-        boolean ours = membership.isMember() && frame.getCluster() == cluster;
+        boolean ours = membership.isMember() && frame.getCluster() == context.generation();
         int from = frame.getFrom();
         if (ours && membership.turnsAway(frame)) {
             return;
@@ -148,6 +149,7 @@ public final class Node {
             bucketServices.tick();
             dispatcher.tick();
             reporter.tick();
+            succession.tick();
             upkeep.tick();
             context.rows.writeSoon();
         }
@@ -174,6 +176,7 @@ public final class Node {
         NodeInfo.Builder info = NodeInfo.newBuilder()
                 .setMember(membership.self())
                 .setCluster(context.layout.parameters().getCluster())
+                .setLineage(context.lineage())
                 .setTableVersion(context.layout.version())
                 .setRefilling(membership.isRefilling())
                 .setDiskFull(context.disk.isFull())
@@ -181,7 +184,9 @@ public final class Node {
                 .setLogBytes(checkpoints.logBytes())
                 .setSafePoint(context.safePoint())
                 .putAllCounters(context.counters.byName());
-        info.getConditionBuilder().addAllWarnings(context.surroundings.warnings());
+        info.getConditionBuilder()
+                .addAllWarnings(context.surroundings.warnings())
+                .addAllWarnings(succession.warnings());
         Inspection.describe(replicas, what, info);
         if (what.getActivity() != 0) {
             info.setActivity(activities.describe(what.getActivity()));
@@ -191,8 +196,7 @@ public final class Node {
 
     private Frame.Builder sign(Frame.Builder frame) {
         return compatibility
-                .sign(frame)
-                .setCluster(context.layout.parameters().getCluster())
+                .sign(succession.sign(frame))
                 .setFrom(context.self())
                 .setBuckets(context.layout.buckets())
                 .setTableVersion(context.layout.version())
@@ -220,7 +224,7 @@ public final class Node {
     }
 
     private void receiveFromClient(long connection, Request request, boolean foreign) {
-        Response.Builder response = foreign
+        Response.Builder response = foreign && !request.getAdmin().hasAdopt()
                 ? refusal(Code.WRONG_CLUSTER, "this node belongs to another cluster")
                 : answerForThisNode(request);
         if (response == null && request.hasTakeWork()) {
@@ -248,6 +252,7 @@ public final class Node {
             case PING -> Response.newBuilder();
             case INSPECT -> Response.newBuilder().setInfo(inspect(request.getInspect()));
             case INIT -> init(request.getAdmin().getInit());
+            case ADOPT -> succession.serve(request.getAdmin().getAdopt());
             case ERRAND -> context.surroundings.run(request.getAdmin().getErrand());
             case FETCH_TABLE -> Response.newBuilder().setTable(membership.tables.forClient(request.getFetchTable()));
             case REBUILD -> rebuild(request);

@@ -45,8 +45,17 @@ final class Seeds {
         heardAtByCluster.values().removeIf(heardAt -> context.now() - heardAt > PATIENCE_MILLIS);
         for (int i = 0; i < Math.min(ASKED_AT_ONCE, addresses.size()); i++) {
             next = (next + 1) % addresses.size();
-            join(addresses.get(next), self.toBuilder().setId(NO_SUCH_NODE).build(), 0);
+            greet(addresses.get(next), self);
         }
+    }
+
+    /** Draws an answer from any member of a cluster, and invites nobody. */
+    void greet(String address, Member self) {
+        join(address, self.toBuilder().setId(NO_SUCH_NODE).build(), 0);
+    }
+
+    static boolean isGreeting(Member join) {
+        return join.getId() == NO_SUCH_NODE;
     }
 
     /** An answer to the survey. */

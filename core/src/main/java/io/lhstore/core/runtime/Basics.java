@@ -5,6 +5,8 @@ import io.lhstore.core.settings.Counters;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.Lineages;
+import io.lhstore.protocol.wire.Lineage;
 import java.util.random.RandomGenerator;
 
 /** What any part of a node may know. A part that takes only this can neither send nor touch the disk. */
@@ -16,6 +18,7 @@ public sealed class Basics permits PeerContext {
     public final Layout layout = new Layout();
 
     int self;
+    private Lineage lineage = Lineage.getDefaultInstance();
 
     Basics(Settings settings, RandomGenerator random) {
         this.settings = settings;
@@ -26,6 +29,26 @@ public sealed class Basics permits PeerContext {
     /** This node's id, or 0 until it is in a cluster. */
     public int self() {
         return self;
+    }
+
+    /** The generations that this node's cluster has been through, as far as the node knows. */
+    public Lineage lineage() {
+        return lineage.getGenerationsCount() > 0 ? lineage : Lineages.founding(generation());
+    }
+
+    /** The id of the node's generation, or 0 until it is in a cluster. */
+    public long generation() {
+        return lineage.getGenerationsCount() > 0
+                ? Lineages.current(lineage)
+                : layout.parameters().getCluster();
+    }
+
+    public boolean wasRecovered() {
+        return lineage.getGenerationsCount() > 0;
+    }
+
+    public void setLineage(Lineage lineage) {
+        this.lineage = lineage;
     }
 
     public long now() {
