@@ -12,6 +12,13 @@
   <artifactId>lhstore-storage</artifactId>
   <description>The shared log and the rows on RocksDB.</description>
 
+  <properties>
+    <!-- With a release set, javac warns of ExtendedOpenOption.DIRECT, and nothing can silence that. -->
+    <maven.compiler.release/>
+    <maven.compiler.source>25</maven.compiler.source>
+    <maven.compiler.target>25</maven.compiler.target>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.lhstore</groupId>

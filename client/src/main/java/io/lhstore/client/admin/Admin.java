@@ -112,7 +112,7 @@ public final class Admin {
         return status(DEFAULT_OBSERVER_LAG);
     }
 
-    /** @param observerLag how old a pending change may be before its observer counts as behind */
+    /** The same, with how old a pending change may be before its observer counts as behind */
     public Status status(Duration observerLag) {
         Status status = Diagnosis.of(cluster.survey(Cluster.BRIEF), observerLag);
         if (status.leaderless() == 0) {
