@@ -102,7 +102,15 @@ class SlowNodesTest extends Script {
         cure.run();
         seconds(4);
         assertThat(slow.inspect().getLeadsList()).isEmpty();
-        eventually("it leads again", () -> slow.inspect().getLeadsList().contains(group));
+        eventually(
+                "it leads its share of the buckets again",
+                () -> slow.inspect().getLeadsList().stream()
+                                .filter(Groups::isBucket)
+                                .count()
+                        >= BUCKETS / 5);
+        eventually(
+                "it has its system group back",
+                () -> Groups.isBucket(group) || slow.inspect().getLeadsList().contains(group));
     }
 
     @Test
@@ -174,19 +182,23 @@ class SlowNodesTest extends Script {
     }
 
     @Test
-    void onlyAFewAreSetAsideAndOneThatHasRecoveredGivesUpItsPlace() {
+    void severalAreSetAsideAtOnceButNeverHalf() {
         startLoad(7);
         List<Host> hosts = cluster.hosts();
         Runnable first = limps.slowDisk(hosts.get(3), 90 * MILLI);
+        Runnable second = limps.delay(hosts.get(4), 100 * MILLI, 1);
         seconds(4);
-        Runnable second = limps.slowDisk(hosts.get(4), 90 * MILLI);
+        assertThat(impaired()).containsExactly(4, 5);
+
+        Runnable third = limps.slowDisk(hosts.get(5), 90 * MILLI);
         seconds(5);
-        assertThat(impaired()).containsExactly(4);
+        assertThat(impaired()).containsExactly(4, 5);
 
         first.run();
-        seconds(4);
-        assertThat(impaired()).containsExactly(5);
+        seconds(8);
+        assertThat(impaired()).containsExactly(5, 6);
         second.run();
+        third.run();
     }
 
     @Test

@@ -210,9 +210,8 @@ final class Router {
         }
         for (Placement placement : table.getPlacementsList()) {
             int leader = leader(placement.getGroup());
-            if (leader != 0
-                    && !placement.getReplicasList().contains(leader)
-                    && !placement.getTargetList().contains(leader)) {
+            // Once a move or a hand-over has ended, the table names the leader.
+            if (leader != 0 && (placement.getTargetCount() == 0 || !Layout.names(placement, leader))) {
                 setLeader(placement.getGroup(), 0);
             }
         }

@@ -76,7 +76,7 @@ public final class Controller {
         leaderBalancer = new LeaderBalancer(plan, ring, placer, splitter, tolerance);
         catalog = new ObserverCatalog(layout);
         retirement = new Retirement(plan, roster);
-        slowNodes = new SlowNodes(roster, ring, settings);
+        slowNodes = new SlowNodes(roster, settings);
         reconfiguration = new Reconfiguration(layout.parameters());
         holdups = new Holdups(plan, roster, splitter, safePoint, settings);
         plan.index(BUCKETS_INDEXED_PER_TICK);
@@ -155,6 +155,7 @@ public final class Controller {
         }
         facts.record();
         retirement.removeEmptied();
+        leaderBalancer.evacuate(roster.all());
         splitter.order(ring.hosts().size());
         if (now >= nextBalance) {
             nextBalance = now + 2 * passMillis;

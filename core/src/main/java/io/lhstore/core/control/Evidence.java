@@ -7,6 +7,9 @@ import java.util.Locale;
 
 /** What one window of reports says about one node's pace: its own word, and that of its peers. */
 final class Evidence {
+    /** A window with fewer answers counts as if the rest had been prompt. */
+    private static final int LEAST_ANSWERS = 6;
+
     private static final int LEAST_RESENT = 4;
     /** Linux's shortest time-out for a lost segment. */
     private static final int RESEND_MILLIS = 200;
@@ -19,6 +22,8 @@ final class Evidence {
     /** By the word of all its peers, slow ones included. */
     long allegedSquares;
 
+    private int reports;
+    private double busy;
     private long segments;
     private long resent;
     private long squares;
@@ -26,6 +31,8 @@ final class Evidence {
     private long diskMillis;
 
     void addOwn(Vitals vitals) {
+        reports++;
+        busy += vitals.getBusy();
         seen.addAll(vitals.getLagsList());
         answers += vitals.getProbesAnswered();
         stalledMillis += vitals.getStalledMillis();
@@ -43,9 +50,13 @@ final class Evidence {
         diskMillis += lag.getDiskMillis();
     }
 
+    double busy() {
+        return busy / Math.max(1, reports);
+    }
+
     /** In milliseconds, as the root of the mean square, so that rare long waits count as the tail feels them. */
     double lateness() {
-        return Math.max(Math.sqrt((double) squares / Math.max(1, answers)), lossMillis());
+        return Math.max(Math.sqrt((double) squares / Math.max(LEAST_ANSWERS, answers)), lossMillis());
     }
 
     /** The same for its clients, each of whom waits for a time-out when a segment is lost. */
@@ -61,9 +72,10 @@ final class Evidence {
     public String toString() {
         return String.format(
                 Locale.ROOT,
-                "%.1f (%d answers, disk %d, stalled %d, resent %d)",
+                "%.1f ms late (%d answers, %.0f%% busy, disk %d ms, stalled %d ms, %d resent)",
                 lateness(),
                 answers,
+                100 * busy(),
                 diskMillis,
                 stalledMillis,
                 resent);

@@ -47,6 +47,7 @@ final class Facts {
         Placement placement = plan.find(fact.getGroup());
         if (placement != null && Groups.isBucket(fact.getGroup())) {
             safePoint.hear(fact, placement);
+            plan.hearLeader(placement, reporter);
             if (fact.getLevel() == placement.getLevel()) {
                 plan.measure(placement, fact.getBytes());
             }

@@ -1,17 +1,44 @@
 package io.lhstore.core.control;
 
 import io.lhstore.protocol.wire.Placement;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Evens out the preferred leaders, by their number and by their share of the hash space, which is their share of the
- * requests. The two differ because a bucket that has not split yet is twice as busy as one that has.
+ * Decides which replica leads each bucket. A busy node gives leaders to those with more headroom, and a slow one gives
+ * up all. Nodes with time to spare get even shares, by the number of buckets and by the share of the hash space: the two
+ * differ because a bucket that has not split yet is twice as busy as one that has.
+ *
+ * <p>Every hand-over is a target in the table, behind the view barrier, so none costs a request a third forward.
  */
 final class LeaderBalancer {
+    /** Only a node that is busier than this gives leaders away for the sake of headroom. */
+    private static final double BUSY = 0.5;
+    /** Only one that stays below this takes them for the sake of evenness. Between the two, nothing moves. */
+    private static final double CALM = 0.4;
+    /** After a hand-over for headroom the giver must still be this much busier, or noise would send it back. */
+    private static final double MARGIN = 0.05;
+    /** Of the mean share. A node that is busy even with this has another reason, such as one hot bucket. */
+    private static final double LEAST_SHARE = 0.25;
+
     private static final int SAMPLE = 64;
-    private static final int HANDOVERS_PER_PASS = 2;
+    private static final int HANDOVERS_PER_NODE = 2;
+    /** Every node and client is sent each changed entry twice. */
+    private static final int HANDOVERS_PER_PASS = 128;
+
+    private static final int EVACUATION_SAMPLE = 2048;
     /** Below this, a gain is a rounding error, and its reverse could look like a gain too. */
     private static final double LEAST_GAIN = 1e-9;
+
+    /** For a new leader. */
+    static final Comparator<NodeLoad> LEAST_LOADED_FIRST = NodeLoad.FITTEST_FIRST
+            .thenComparing(host -> host.overloaded)
+            .thenComparingDouble(host -> Math.max(CALM, host.headroom.busy()))
+            .thenComparingDouble(host -> host.leaderShare);
+
+    private record HandOver(Placement placement, NodeLoad taker) {}
 
     private final Plan plan;
     private final Ring ring;
@@ -29,6 +56,25 @@ final class LeaderBalancer {
         this.tolerance = tolerance;
     }
 
+    /** Takes all leaders off the slow nodes, and most off the overloaded ones, at once. */
+    void evacuate(List<NodeLoad> hosts) {
+        for (NodeLoad giver : hosts) {
+            double kept =
+                    giver.isSlow() ? 0 : LEAST_SHARE / Math.max(1, ring.hosts().size());
+            if (!giver.live || !(giver.isSlow() || giver.overloaded) || giver.leaderShare <= kept) {
+                continue;
+            }
+            for (Placement placement : placer.sample(giver, EVACUATION_SAMPLE)) {
+                if (giver.leaderShare > kept && placement.getReplicas(0) == giver.id && plan.settled(placement)) {
+                    plan.hosts(placement).stream()
+                            .filter(host -> host.fit() && (giver.isSlow() || !host.overloaded))
+                            .min(LEAST_LOADED_FIRST)
+                            .ifPresent(taker -> order(giver, new HandOver(placement, taker)));
+                }
+            }
+        }
+    }
+
     void order(List<NodeLoad> live) {
         meanCount = live.stream().mapToInt(host -> host.leaders).average().orElse(0);
         meanShare =
@@ -36,14 +82,71 @@ final class LeaderBalancer {
         if (meanCount == 0) {
             return;
         }
-        for (NodeLoad giver : live) {
-            if (over(giver) || ring.near(giver).stream().anyMatch(this::under)) {
-                int given = 0;
-                while (given < HANDOVERS_PER_PASS && handOver(giver)) {
-                    given++;
+        int left = HANDOVERS_PER_PASS;
+        for (NodeLoad giver : live.stream()
+                .sorted(Comparator.comparingDouble(host -> -host.headroom.busy()))
+                .toList()) {
+            for (int given = 0; given < HANDOVERS_PER_NODE && left > 0; given++, left--) {
+                HandOver next = forHeadroom(giver);
+                next = next != null ? next : forEvenness(giver);
+                if (next == null) {
+                    break;
+                }
+                order(giver, next);
+            }
+        }
+    }
+
+    /** The bucket that has been in place for longest goes first, so a hot one is not passed on and on. */
+    private @Nullable HandOver forHeadroom(NodeLoad giver) {
+        if (giver.headroom.busy() <= BUSY || !anyNear(giver, host -> hasMoreHeadroom(host, giver, 0))) {
+            return null;
+        }
+        HandOver best = null;
+        for (Placement placement : movable(giver)) {
+            double share = Plan.share(placement);
+            if (giver.leaderShare - share >= LEAST_SHARE * meanShare
+                    && (best == null || placement.getVersion() < best.placement.getVersion())) {
+                best = plan.hosts(placement).stream()
+                        .filter(host -> hasMoreHeadroom(host, giver, share))
+                        .min(LEAST_LOADED_FIRST)
+                        .map(taker -> new HandOver(placement, taker))
+                        .orElse(best);
+            }
+        }
+        return best;
+    }
+
+    private static boolean hasMoreHeadroom(NodeLoad taker, NodeLoad giver, double share) {
+        return taker.fit()
+                && !taker.overloaded
+                && !taker.warming
+                && taker.share > 0
+                && taker.headroom.busyWith(share) + MARGIN < giver.headroom.busyWith(-share);
+    }
+
+    /** Not of what a slow node has lent, which will soon go back or move for good. */
+    private @Nullable HandOver forEvenness(NodeLoad giver) {
+        if (anyNear(giver, host -> host.live && host.isSlow())
+                || !anyNear(giver, host -> isCalm(host, 0) && (over(giver) || under(host)))) {
+            return null;
+        }
+        HandOver best = null;
+        double bestGain = LEAST_GAIN;
+        for (Placement placement : movable(giver)) {
+            for (NodeLoad taker : plan.hosts(placement)) {
+                double gain = gain(giver, taker, placement);
+                if (gain > bestGain && isCalm(taker, Plan.share(placement)) && (over(giver) || under(taker))) {
+                    best = new HandOver(placement, taker);
+                    bestGain = gain;
                 }
             }
         }
+        return best;
+    }
+
+    private static boolean isCalm(NodeLoad taker, double share) {
+        return taker.fit() && !taker.overloaded && taker.share > 0 && taker.headroom.busyWith(share) < CALM;
     }
 
     private boolean over(NodeLoad host) {
@@ -51,32 +154,7 @@ final class LeaderBalancer {
     }
 
     private boolean under(NodeLoad host) {
-        return host.fit() && Math.min(host.leaders / meanCount, host.leaderShare / meanShare) < 1 - tolerance;
-    }
-
-    private boolean handOver(NodeLoad giver) {
-        Placement.Builder best = null;
-        double bestGain = LEAST_GAIN;
-        for (Placement placement : placer.sample(giver, SAMPLE)) {
-            if (placement.getReplicas(0) != giver.id || !splitter.leavesAlone(placement)) {
-                continue;
-            }
-            List<NodeLoad> holders = plan.hosts(placement);
-            for (NodeLoad taker : holders) {
-                double gain = gain(giver, taker, placement);
-                if (gain > bestGain && taker.fit() && (over(giver) || under(taker)) && NodeLoad.allStaying(holders)) {
-                    // As a target: routing to the taker before it leads would cost a forward there and one back.
-                    best = placement.toBuilder()
-                            .addTarget(taker.id)
-                            .addAllTarget(NodeLoad.ids(NodeLoad.without(holders, taker)));
-                    bestGain = gain;
-                }
-            }
-        }
-        if (best != null) {
-            plan.put(best);
-        }
-        return best != null;
+        return Math.min(host.leaders / meanCount, host.leaderShare / meanShare) < 1 - tolerance;
     }
 
     /** Half of the fall in the sum of the squares of both measures. */
@@ -84,5 +162,27 @@ final class LeaderBalancer {
         double share = Plan.share(placement);
         return (giver.leaders - taker.leaders - 1) / (meanCount * meanCount)
                 + share * (giver.leaderShare - taker.leaderShare - share) / (meanShare * meanShare);
+    }
+
+    private boolean anyNear(NodeLoad host, Predicate<NodeLoad> test) {
+        return ring.near(host).stream().anyMatch(test);
+    }
+
+    private List<Placement> movable(NodeLoad giver) {
+        List<Placement> sample = placer.sample(giver, SAMPLE);
+        sample.removeIf(placement -> placement.getReplicas(0) != giver.id
+                || !splitter.leavesAlone(placement)
+                || !NodeLoad.allStaying(plan.hosts(placement)));
+        return sample;
+    }
+
+    /** As a target: routing to the taker before it leads would cost a forward there and one back. */
+    private void order(NodeLoad giver, HandOver handOver) {
+        double share = Plan.share(handOver.placement);
+        giver.headroom.expect(-share);
+        handOver.taker.headroom.expect(share);
+        List<NodeLoad> target = NodeLoad.without(plan.hosts(handOver.placement), handOver.taker);
+        target.addFirst(handOver.taker);
+        plan.move(handOver.placement, target);
     }
 }

@@ -31,6 +31,14 @@ final class NodeLoad {
     /** By the word of its peers. */
     Impairment slowness = Impairment.UNIMPAIRED;
 
+    /** It is late and saturated, and leads little until it is clear whether that helps. */
+    boolean overloaded;
+    /** It has been slow for so long that its replicas should be elsewhere. */
+    boolean staysSlow;
+    /** Its process has only just started. */
+    boolean warming;
+
+    final Headroom headroom = new Headroom(this);
     final Absences absences;
     /** Why its repair is put off, or null. */
     @Nullable
@@ -63,6 +71,7 @@ final class NodeLoad {
             case SLOW_CPU, SLOW_DISK, SLOW_NETWORK -> slowness = member.getImpairment();
             case UNIMPAIRED, FLAPPING, UNRECOGNIZED -> {}
         }
+        staysSlow = isSlow() && member.getLost();
     }
 
     void shun(long until) {
@@ -81,6 +90,15 @@ final class NodeLoad {
     /** Whether it should lead anything. */
     boolean fit() {
         return live && impairment() == Impairment.UNIMPAIRED;
+    }
+
+    boolean isSlow() {
+        return slowness != Impairment.UNIMPAIRED;
+    }
+
+    /** Whether it leads what the table gives it. A node that is only slow does. */
+    boolean obeysTable() {
+        return live && impairment() == slowness;
     }
 
     boolean welcoming() {

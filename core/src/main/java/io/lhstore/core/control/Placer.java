@@ -121,7 +121,7 @@ final class Placer {
     void move(Placement placement, List<NodeLoad> hosts) {
         NodeLoad leader = plan.hosts(placement).getFirst();
         if (!leader.fit() || !hosts.contains(leader)) {
-            leader = Collections.min(hosts, NodeLoad.FITTEST_FIRST.thenComparingDouble(host -> host.leaderShare));
+            leader = Collections.min(hosts, LeaderBalancer.LEAST_LOADED_FIRST);
         }
         List<NodeLoad> target = NodeLoad.without(hosts, leader);
         target.addFirst(leader);

@@ -30,6 +30,9 @@ final class Plan {
     private final LongArrayList bytes = new LongArrayList();
     private final BitSet miscounted = new BitSet();
     private final BitSet measured = new BitSet();
+    /** The buckets that were last reported by another node than their preferred leader. */
+    private final BitSet astray = new BitSet();
+
     private int measuredCount;
     private long totalBytes;
     private int indexed;
@@ -124,6 +127,15 @@ final class Plan {
                 && !placement.getSplit()
                 && placement.getConfigIndex() > 0
                 && placement.getVersion() <= roster.oldestView();
+    }
+
+    void hearLeader(Placement placement, int node) {
+        astray.set(placement.getGroup(), hosts(placement).getFirst().id != node);
+    }
+
+    /** Whether the bucket is on its way back to its preferred leader. Requests have no forward to spare until then. */
+    boolean awaitsHandBack(Placement placement) {
+        return astray.get(placement.getGroup()) && hosts(placement).getFirst().fit();
     }
 
     /** The first bucket from this one on that has too few or too many replicas and no move to mend that, or -1. */

@@ -96,6 +96,8 @@ final class Roster {
         host.absences.heard(now - host.heardAt, now);
         host.heardAt = now;
         host.oldestView = report.getOldestView();
+        host.warming = report.getVitals().getWarming();
+        host.headroom.hear(report.getVitals().getBusy());
         host.diskTight = report.getVitals().getDiskTight();
         host.diskTrouble = diskTrouble(report);
         if (host.diskTrouble == Impairment.UNIMPAIRED) {
@@ -139,7 +141,8 @@ final class Roster {
             long silence = now - host.heardAt;
             host.live = silence < downMillis && !host.removed();
             host.shunned = now < host.shunnedUntil;
-            boolean overdue = now - host.soundAt + host.absences.heldAgainstMillis() >= downMillis + repairMillis;
+            boolean overdue = host.staysSlow
+                    || now - host.soundAt + host.absences.heldAgainstMillis() >= downMillis + repairMillis;
             host.reprieve = overdue ? reprieve(host, silence, maintenance, darkZones) : null;
             boolean lost = overdue && host.reprieve == null;
             if (lost != host.member.getLost() && !host.removed()) {

@@ -9,41 +9,52 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the few nodes that answer their peers much later than the others do, so that they are given nothing to lead.
- * Time is cut into windows. A bad window counts against a node and a good one counts a little for it, so one pause
- * does no harm, and slowness that comes and goes still adds up.
+ * Finds the nodes that answer their peers much later than the others do. Time is cut into windows. A bad window counts
+ * against a node and a good one counts a little for it, so one pause does no harm, and slowness that comes and goes still
+ * adds up.
+ *
+ * <p>A node that may only have too much to do is first relieved of most of its leaders. One that is late for any other
+ * reason, or in spite of that, is set aside: it leads nothing. If it is still late after a long time, it is replaced.
  */
 final class SlowNodes {
     private static final Logger LOG = LoggerFactory.getLogger(SlowNodes.class);
     private static final int REPORTS_PER_WINDOW = 2;
-    /** With fewer answers, a window says nothing. */
-    private static final int LEAST_ANSWERS = 3;
 
     private static final int TIMES_THE_MEDIAN = 4;
-    /** A window at twice the limit adds this much to a node's score, one above it 1, and a good one takes 1 away. */
+    /** A window at twice the limit adds this much to a node's score, and one within the limit takes 1 away. */
     private static final int BAD_WINDOW = 3;
 
     private static final int SLOW_SCORE = 4 * BAD_WINDOW;
-    private static final int NODES_PER_SLOW_ONE = 10;
-    private static final int MOST_SLOW = 10;
-    private static final int MOST_DOUBLINGS = 6;
+    /** Load can explain the lateness of a node that is this busy, unless the usual node is not even a third as busy. */
+    private static final double SATURATED = 0.75;
+    /** For the hand-overs, and the queue that had built up. */
+    private static final int WINDOWS_FOR_RELIEF = 2;
 
-    /** One node's record. */
-    private static final class Pace {
+    private static final int MOST_DOUBLINGS = 6;
+    /** A slow node gets this many times the grace period of a silent one, since its replicas still count. */
+    private static final int GRACE_PERIODS = 10;
+
+    private static final int NODES_PER_REPLACEMENT = 20;
+
+    /** What is known of one node. */
+    private static final class Case {
         final NodeLoad host;
         Evidence window = new Evidence();
-        boolean warming;
         int score;
+        long relievedAt;
+        long setAsideAt;
         /** When it last had the score of a slow node. */
         long slowAt;
         /** How often it has been slow again soon after it was trusted. */
         int relapses = -1;
 
-        Pace(NodeLoad host, long now) {
+        Case(NodeLoad host, long now) {
             this.host = host;
             slowAt = now;
         }
@@ -59,27 +70,25 @@ final class SlowNodes {
     }
 
     private final Roster roster;
-    private final Ring ring;
     private final long windowMillis;
     private final long floorMillis;
     private final long probationMillis;
-    private final Map<Integer, Pace> paces = new TreeMap<>();
+    private final long replaceMillis;
+    private final Map<Integer, Case> cases = new TreeMap<>();
     private long windowEnd;
     private long now;
 
-    SlowNodes(Roster roster, Ring ring, Settings settings) {
+    SlowNodes(Roster roster, Settings settings) {
         this.roster = roster;
-        this.ring = ring;
         windowMillis = REPORTS_PER_WINDOW * settings.get(Setting.REPORT_MILLIS);
         floorMillis = settings.get(Setting.SLOW_MILLIS);
         probationMillis = settings.get(Setting.PROBATION_MILLIS);
-        roster.all().forEach(this::pace);
+        replaceMillis = GRACE_PERIODS * settings.get(Setting.REPAIR_MILLIS);
+        roster.all().forEach(this::caseOf);
     }
 
     void hear(NodeLoad host, Vitals vitals) {
-        Pace pace = pace(host);
-        pace.window.addOwn(vitals);
-        pace.warming = vitals.getWarming();
+        caseOf(host).window.addOwn(vitals);
     }
 
     void review(long nowMillis) {
@@ -88,131 +97,135 @@ final class SlowNodes {
             return;
         }
         windowEnd = now + windowMillis;
-        weighTestimony();
-        List<Pace> judged = paces.values().stream()
-                .filter(pace -> pace.window.answers >= LEAST_ANSWERS && !pace.warming)
-                .sorted(Comparator.comparingDouble(Pace::lateness))
+        List<Case> heard = cases.values().stream()
+                .filter(node -> node.window.answers > 0 && !node.host.warming)
                 .toList();
-        LOG.debug("Lateness in ms: {}", judged);
-        // Where many are short of time, the others could not take over from the worst.
-        boolean overloaded = judged.stream().filter(this::isStalled).count() > Math.max(1, judged.size() / 3);
-        for (Pace pace : judged.reversed()) {
-            double usual = judged.get((judged.size() - 1) / 2).lateness();
-            int points = overloaded && !isSlow(pace) ? -1 : points(pace, usual);
-            pace.score = Math.clamp(pace.score + points, 0, SLOW_SCORE);
-            if (pace.score == SLOW_SCORE) {
-                convict(pace);
-            }
+        if (floorMillis > 0 && !heard.isEmpty()) {
+            weighTestimony(heard);
+            judge(heard);
         }
-        for (Pace pace : paces.values()) {
-            if (now - pace.slowAt > probation(pace)) {
-                acquit(pace);
+        for (Case node : cases.values()) {
+            if (now - node.slowAt > probation(node)) {
+                node.host.slowness = Impairment.UNIMPAIRED;
+                node.host.staysSlow = false;
             }
-            pace.window = new Evidence();
+            node.host.overloaded &= now - node.relievedAt <= probationMillis / 4;
+            node.window = new Evidence();
         }
     }
 
-    /** To a slow node all others seem slow, so the word of those that look worst does not count. */
-    private void weighTestimony() {
-        paces.values().forEach(witness -> testify(witness, Evidence::allege));
-        paces.values().stream()
-                .filter(pace -> !isSlow(pace))
-                .sorted(Comparator.comparingLong(pace -> -pace.window.allegedSquares))
-                .skip(mostSlow())
+    /** To a slow node all others seem slow, so the word of those that look much worse than is usual does not count. */
+    private void weighTestimony(List<Case> heard) {
+        cases.values().forEach(witness -> testify(witness, Evidence::allege));
+        double usual = median(heard, node -> node.window.allegedSquares);
+        cases.values().stream()
+                .filter(witness -> !witness.host.isSlow()
+                        && witness.window.allegedSquares <= 1.5 * usual + floorMillis * floorMillis)
                 .forEach(witness -> testify(witness, Evidence::accept));
     }
 
-    private void testify(Pace witness, BiConsumer<Evidence, Vitals.Lag> testimony) {
+    private void testify(Case witness, BiConsumer<Evidence, Vitals.Lag> testimony) {
         for (Vitals.Lag lag : witness.window.seen) {
-            Pace accused = paces.get(lag.getNode());
+            Case accused = cases.get(lag.getNode());
             if (accused != null) {
                 testimony.accept(accused.window, lag);
             }
         }
     }
 
-    private long mostSlow() {
-        return Math.clamp(roster.all().stream().filter(host -> host.live).count() / NODES_PER_SLOW_ONE, 1, MOST_SLOW);
+    private void judge(List<Case> heard) {
+        LOG.debug("Lateness in ms: {}", heard);
+        double limit = Math.max(floorMillis, TIMES_THE_MEDIAN * median(heard, Case::lateness));
+        boolean loaded = median(heard, node -> node.window.busy()) > SATURATED / 3;
+        // Where many are short of time, the others could not take over from the worst.
+        boolean hopeless = heard.stream().filter(this::isStalled).count() > mostOf(heard.size());
+        for (Case node : heard.stream()
+                .sorted(Comparator.comparingDouble(Case::lateness).reversed())
+                .toList()) {
+            if (node.host.overloaded && now - node.relievedAt < (WINDOWS_FOR_RELIEF + 1) * windowMillis) {
+                continue;
+            }
+            int points = hopeless && !node.host.isSlow() ? -1 : points(node, limit);
+            node.score = Math.clamp(node.score + points, 0, SLOW_SCORE);
+            if (node.score < SLOW_SCORE) {
+                continue;
+            }
+            if (node.host.isSlow()) {
+                keepAside(node);
+            } else if (loaded && node.window.busy() > SATURATED && !node.host.overloaded && node.host.leaders > 0) {
+                relieve(node);
+            } else if (count(NodeLoad::isSlow) < mostOf(count(_ -> true))) {
+                setAside(node);
+            }
+        }
     }
 
-    private boolean isStalled(Pace pace) {
-        return pace.window.stalledMillis > windowMillis / 8;
+    /** Well under half, so that the usual node is a sound one and can take over. */
+    private static long mostOf(long nodes) {
+        return Math.max(1, 2 * nodes / 5);
     }
 
-    private int points(Pace pace, double usualMillis) {
-        double limit = Math.max((double) floorMillis, TIMES_THE_MEDIAN * usualMillis);
-        if (floorMillis == 0 || pace.lateness() <= limit) {
+    private boolean isStalled(Case node) {
+        return node.window.stalledMillis > windowMillis / 8;
+    }
+
+    private int points(Case node, double limit) {
+        if (node.lateness() <= limit) {
             return -1;
         }
         // No single pause counts for much in the stalled time, so two such windows are proof enough.
-        if (pace.window.stalledMillis > windowMillis / 3) {
+        if (node.window.stalledMillis > windowMillis / 3) {
             return SLOW_SCORE / 2;
         }
-        if (pace.lateness() > 2 * limit || pace.window.lossMillis() > limit) {
-            return BAD_WINDOW;
-        }
-        // A node that does the work of another, or copies buckets, may well be somewhat late.
-        return isHelping(pace.host) ? -1 : 1;
+        return node.lateness() > 2 * limit || node.window.lossMillis() > limit ? BAD_WINDOW : 1;
     }
 
-    private boolean isHelping(NodeLoad host) {
-        return host.movesIn + host.movesOut > 0
-                || (host.seat >= 0
-                        && ring.near(host).stream()
-                                .anyMatch(other -> other.id != host.id && (!other.fit() || pace(other).warming)));
+    private void relieve(Case node) {
+        LOG.info("Node {} is overloaded, and gives up most of its leaders: {}", node.host.id, node.window);
+        node.host.overloaded = true;
+        node.relievedAt = now;
+        node.score = 0;
     }
 
-    private void convict(Pace pace) {
-        if (!isSlow(pace)) {
-            if (!makeRoom()) {
-                return;
-            }
-            boolean soon = now - pace.slowAt < 4 * probation(pace);
-            pace.relapses = soon ? Math.min(pace.relapses + 1, MOST_DOUBLINGS) : 0;
-            pace.host.slowness = cause(pace);
-            LOG.info("Node {} answers its peers {} ms late", pace.host.id, (long) pace.lateness());
-        }
-        pace.slowAt = now;
+    private void setAside(Case node) {
+        LOG.info("Node {} is set aside as slow: {}", node.host.id, node.window);
+        boolean soon = now - node.slowAt < 4 * probation(node);
+        node.relapses = soon ? Math.min(node.relapses + 1, MOST_DOUBLINGS) : 0;
+        node.host.slowness = cause(node);
+        node.setAsideAt = now;
+        node.slowAt = now;
     }
 
-    private Impairment cause(Pace pace) {
-        if (isStalled(pace)) {
+    private void keepAside(Case node) {
+        node.slowAt = now;
+        // An emptied node stays marked, and must not stand in the next one's way.
+        node.host.staysSlow |= now - node.setAsideAt > replaceMillis
+                && count(host -> host.staysSlow && !host.buckets.isEmpty()) <= count(_ -> true) / NODES_PER_REPLACEMENT;
+    }
+
+    private Impairment cause(Case node) {
+        if (isStalled(node)) {
             return Impairment.SLOW_CPU;
         }
-        return pace.window.blamesDisk() ? Impairment.SLOW_DISK : Impairment.SLOW_NETWORK;
-    }
-
-    /** Only a few nodes are set aside. One that has kept up for a while gives its place to one that is slow now. */
-    private boolean makeRoom() {
-        List<Pace> slow = paces.values().stream()
-                .filter(pace -> isSlow(pace) && pace.host.live)
-                .toList();
-        if (slow.size() < mostSlow()) {
-            return true;
-        }
-        for (Pace pace : slow) {
-            if (now - pace.slowAt > probation(pace) / 4) {
-                acquit(pace);
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private static void acquit(Pace pace) {
-        pace.host.slowness = Impairment.UNIMPAIRED;
+        return node.window.blamesDisk() ? Impairment.SLOW_DISK : Impairment.SLOW_NETWORK;
     }
 
     /** A node may keep up only because it leads nothing, so each relapse doubles the time until it is tried again. */
-    private long probation(Pace pace) {
-        return probationMillis << Math.max(0, pace.relapses);
+    private long probation(Case node) {
+        return probationMillis << Math.max(0, node.relapses);
     }
 
-    private static boolean isSlow(Pace pace) {
-        return pace.host.slowness != Impairment.UNIMPAIRED;
+    private long count(Predicate<NodeLoad> test) {
+        return roster.all().stream()
+                .filter(host -> host.live && test.test(host))
+                .count();
     }
 
-    private Pace pace(NodeLoad host) {
-        return paces.computeIfAbsent(host.id, _ -> new Pace(host, now));
+    private static double median(List<Case> nodes, ToDoubleFunction<Case> measure) {
+        return nodes.stream().mapToDouble(measure).sorted().toArray()[(nodes.size() - 1) / 2];
+    }
+
+    private Case caseOf(NodeLoad host) {
+        return cases.computeIfAbsent(host.id, _ -> new Case(host, now));
     }
 }

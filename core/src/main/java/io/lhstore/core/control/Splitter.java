@@ -56,6 +56,8 @@ final class Splitter {
 
     /** Whether the balancers may touch the bucket. One that is due to split must not hold up those behind it. */
     boolean leavesAlone(Placement placement) {
-        return plan.settled(placement) && Lh.child(placement.getGroup(), placement.getLevel()) >= wanted;
+        return plan.settled(placement)
+                && !plan.awaitsHandBack(placement)
+                && Lh.child(placement.getGroup(), placement.getLevel()) >= wanted;
     }
 }

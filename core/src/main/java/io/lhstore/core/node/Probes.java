@@ -19,10 +19,13 @@ import java.util.TreeMap;
 
 /**
  * Times the way that a log entry takes to a peer and back: the network, its loop and its disk. A node probes one peer
- * at a time, and only while it serves, so the cost depends neither on the size of the cluster nor on its load.
+ * at a time, and only while it serves, so the cost depends neither on the size of the cluster nor on its load. It
+ * probes seldom until something seems late. To a slow node everything does, so it is soon timed often.
  */
 final class Probes {
     private static final int PROBE_TICKS = 2;
+    private static final int CALM_PROBE_TICKS = 13;
+    private static final long ALERT_MILLIS = 2000;
     private static final long SERVING_MILLIS = 300;
     /** One long pause must not outweigh many prompt answers. */
     private static final long LONGEST_MILLIS = 250;
@@ -33,12 +36,16 @@ final class Probes {
     private final Replicas replicas;
     private final long tickMillis;
     private final Period probing;
+    private final Period calmProbing;
     private final Period surveying;
     private final Map<Integer, Vitals.Lag.Builder> lags = new TreeMap<>();
     private int[] peers = {};
     private long served;
     private long servingUntil;
+    private long alertUntil;
     private long tickedAt;
+    private long reportedAt;
+    private long busyMicros;
     private int answered;
     private int stalledMillis;
 
@@ -47,17 +54,23 @@ final class Probes {
         this.replicas = replicas;
         tickMillis = context.settings.get(Setting.TICK_MILLIS);
         probing = new Period(context.clock, PROBE_TICKS * tickMillis);
+        calmProbing = new Period(context.clock, CALM_PROBE_TICKS * tickMillis);
         surveying = context.every(Setting.DOWN_MILLIS);
     }
 
     void tick() {
-        stalledMillis += (int) Math.max(0, context.now() - tickedAt - 2 * tickMillis);
+        int stall = (int) Math.max(0, context.now() - tickedAt - 2 * tickMillis);
+        stalledMillis += stall;
+        noteDelay(stall);
         tickedAt = context.now();
         if (context.layout.featureLevel() < 2 || !probing.isDue()) {
             return;
         }
         // One that has been set aside serves nothing, and must still show whether it keeps up.
         if (!hasServed() && context.fitness.isFit(context.self())) {
+            return;
+        }
+        if (context.now() >= alertUntil && !calmProbing.isDue()) {
             return;
         }
         if (surveying.isDue()) {
@@ -73,6 +86,7 @@ final class Probes {
         if (probe.hasAnswerTo()) {
             // The clock moves in ticks, so even a prompt answer may seem to have taken one.
             int late = (int) Math.clamp(context.now() - probe.getAnswerTo() - tickMillis, 0, LONGEST_MILLIS);
+            noteDelay(late);
             if (late > 0) {
                 Vitals.Lag.Builder lag = lags.computeIfAbsent(
                         from, node -> Vitals.Lag.newBuilder().setNode(node));
@@ -85,11 +99,18 @@ final class Probes {
             long arrivedAt = context.now();
             context.log.afterNextSync(() -> {
                 answered++;
+                noteDelay(context.now() - arrivedAt - tickMillis);
                 Probe.Builder answer = Probe.newBuilder()
                         .setAnswerTo(probe.getAskedAt())
                         .setDiskMillis((int) Math.min(context.now() - arrivedAt, LONGEST_MILLIS));
                 send(from, probe.hasAnswerTo() ? answer : answer.setAskedAt(context.now()));
             });
+        }
+    }
+
+    private void noteDelay(long millis) {
+        if (millis > context.settings.get(Setting.SLOW_MILLIS)) {
+            alertUntil = context.now() + ALERT_MILLIS;
         }
     }
 
@@ -99,6 +120,10 @@ final class Probes {
                 .setProbesAnswered(answered)
                 .setStalledMillis(stalledMillis)
                 .setWarming(context.now() < WARM_UP_MILLIS);
+        long busyBefore = busyMicros;
+        busyMicros = context.surroundings.busyMicros();
+        vitals.setBusy(Math.min(1, (busyMicros - busyBefore) / (1000f * Math.max(1, context.now() - reportedAt))));
+        reportedAt = context.now();
         Surroundings.Segments segments = context.surroundings.segments();
         vitals.setSegments((int) segments.sent()).setResentSegments((int) segments.resent());
         lags.values().forEach(vitals::addLags);

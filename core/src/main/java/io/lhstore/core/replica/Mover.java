@@ -114,19 +114,37 @@ final class Mover {
 
     /** An unfit node gives up all its groups, each to its heir if it can, since the heirs share them out evenly. */
     private boolean escapes(Replica replica, Leader leader, Placement placement) {
-        if (context.fitness.isFit(context.self())) {
+        if (context.fitness.isFit(context.self()) || waitsForOrders(placement)) {
             return false;
         }
         boolean leaving = context.peers.isGone(context.self());
         Optional<Integer> successor = replica.raft().configuration().getVotersList().stream()
                 .filter(node -> context.fitness.isFit(node) && leader.isHealthy(node))
                 .filter(node -> leaving || (wanted(placement).contains(node) && !isStrained(node)))
-                .min(Comparator.comparing(this::isStrained).thenComparing(node -> node != leader.heir()));
+                .min(Comparator.comparing(this::isStrained)
+                        .thenComparing(node ->
+                                leaving || !node.equals(wanted(placement).getFirst()))
+                        .thenComparing(node -> node != leader.heir()));
         if (successor.isPresent() && !leader.isHandingOver()) {
-            // A slow node's round trips are long, and if it gave up and served again, the next try would be no easier.
-            transfer(replica, leader, successor.get(), leaving ? electionMillis() / 2 : 3 * electionMillis());
+            transfer(replica, leader, successor.get());
         }
         return successor.isPresent();
+    }
+
+    /** Slowness may be no fault at all, so a bucket that the table gives to a slow node leaves it by the table too. */
+    private boolean waitsForOrders(Placement placement) {
+        return Groups.isBucket(placement.getGroup())
+                && context.fitness.isOnlySlow(context.self())
+                && (placement.getReplicas(0) == context.self()
+                        || wanted(placement).getFirst() == context.self());
+    }
+
+    /** A move is finished even if its new leader has become slow: a change of mind could cost a third forward. */
+    private boolean mayTakeOver(int node, Placement placement) {
+        return context.fitness.isFit(node)
+                || (Groups.isBucket(placement.getGroup())
+                        && placement.getTargetCount() > 0
+                        && context.fitness.isOnlySlow(node));
     }
 
     private boolean isStrained(int node) {
@@ -156,17 +174,18 @@ final class Mover {
         } else if (isSplitOrdered(replica, placement)) {
             split(replica);
         } else {
-            int preferred = context.fitness.isFit(wanted.getFirst()) ? wanted.getFirst() : context.self();
+            int preferred = mayTakeOver(wanted.getFirst(), placement) ? wanted.getFirst() : context.self();
             if (preferred != context.self() && leader.isHealthy(preferred) && isReady(preferred, replica)) {
                 handOver(replica, leader, placement, preferred);
             }
         }
     }
 
-    /** Groups in use go one at a time, so that the successor can say when it has enough to do. */
+    /** Groups in use leave a fit node one at a time, so that the successor can say when it has enough to do. */
     private boolean isReady(int successor, Replica replica) {
-        return !isStrained(successor)
-                && (!replicas.isBusy(replica) || context.now() >= nextBusyHandOver.get(successor));
+        return !context.fitness.isFit(context.self())
+                || (!isStrained(successor)
+                        && (!replicas.isBusy(replica) || context.now() >= nextBusyHandOver.get(successor)));
     }
 
     private void shrink(Replica replica, Leader leader, Placement placement, List<Integer> wanted) {
@@ -224,8 +243,9 @@ final class Mover {
         if (configuration.getEpoch() < placement.getVersion()) {
             // Else a successor with an older table would hand the group straight back.
             reconfigure(replica, leader, placement, configuration.getVotersList(), List.of());
-        } else if (!awaitsViewBarrier(placement) && isRested(replica)) {
-            transfer(replica, leader, successor, electionMillis() / 2);
+        }
+        if (!awaitsViewBarrier(placement) && isRested(replica)) {
+            transfer(replica, leader, successor);
         }
     }
 
@@ -233,7 +253,10 @@ final class Mover {
         return context.settings.get(Setting.ELECTION_MILLIS);
     }
 
-    private void transfer(Replica replica, Leader leader, int successor, long patienceMillis) {
+    private void transfer(Replica replica, Leader leader, int successor) {
+        // A slow node's round trips are long, and if it gave up and served again, the next try would be no easier.
+        boolean ailing = !context.fitness.isFit(context.self()) && !context.peers.isGone(context.self());
+        long patienceMillis = ailing ? 3 * electionMillis() : electionMillis() / 2;
         if (handOversInTick++ < HAND_OVERS_PER_TICK) {
             nextHandOver.put(replica.group(), context.now() + 3 * electionMillis());
             nextBusyHandOver.put(successor, context.now() + context.settings.get(Setting.HEARTBEAT_MILLIS));

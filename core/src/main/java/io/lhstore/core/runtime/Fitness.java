@@ -16,11 +16,24 @@ public final class Fitness {
 
     /** Whether the node, which may be this one, should lead. */
     public boolean isFit(int node) {
+        return impairment(node) == Impairment.UNIMPAIRED && isAble(node);
+    }
+
+    /** Whether slowness is all that is wrong with it. Then the control group moves its buckets' leaders. */
+    public boolean isOnlySlow(int node) {
+        return switch (impairment(node)) {
+            case SLOW_CPU, SLOW_DISK, SLOW_NETWORK -> isAble(node);
+            default -> false;
+        };
+    }
+
+    private Impairment impairment(int node) {
         Member member = context.layout.member(node);
-        return (member == null || member.getImpairment() == Impairment.UNIMPAIRED)
-                && !isFull(node)
-                && !context.peers.isGone(node)
-                && !(node == context.self() && context.disk.isStuck());
+        return member == null ? Impairment.UNIMPAIRED : member.getImpairment();
+    }
+
+    private boolean isAble(int node) {
+        return !isFull(node) && !context.peers.isGone(node) && !(node == context.self() && context.disk.isStuck());
     }
 
     public boolean isFull(int node) {

@@ -1,0 +1,56 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.MILLI;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.wire.Impairment;
+import io.lhstore.protocol.wire.Member.Role;
+import io.lhstore.simulator.world.Dice;
+import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Latency;
+import io.lhstore.simulator.world.Wires.Weather;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Leaders and buckets move for every reason but a fault, under requests from clients that know nothing of the file. */
+class PlannedChangesTest extends Script {
+    private static final int BUCKETS = 256;
+
+    private boolean stopped;
+
+    @Test
+    void noRequestNeedsAThirdForwardWhileNodesAreSetAsideAndBucketsMove() {
+        settings = settings.with(Setting.PROBATION_MILLIS, 2000);
+        start(20, BUCKETS);
+        seconds(10);
+        cluster.wires.setWeather(new Weather(0, 0, new Latency(4 * MILLI, 0.1, 30 * MILLI)));
+        askAnyNode(world.newDice(), timestamp());
+
+        List<Runnable> cures = new ArrayList<>();
+        for (Host host : cluster.hosts().subList(6, 8)) {
+            cures.add(new Limps(cluster).slander(host));
+            eventually(
+                    "it is set aside",
+                    () -> cluster.member(host).orElseThrow().getImpairment() != Impairment.UNIMPAIRED);
+            eventually("it leads nothing", () -> host.inspect().getLeaderCount() == 0);
+            IntStream.range(0, 3).forEach(i -> cluster.add(Role.ANY));
+            seconds(2);
+        }
+        cures.forEach(Runnable::run);
+        seconds(5);
+        stopped = true;
+
+        assertThat(counter("forwards_two")).isPositive();
+        assertThat(counter("forwards_refused_third")).isZero();
+    }
+
+    private void askAnyNode(Dice dice, long timestamp) {
+        if (!stopped) {
+            cluster.probe.ask(dice.pick(cluster.hosts()), getAt("k" + dice.nextInt(1000) + "/", timestamp), _ -> {});
+            world.after(MILLI / 4, () -> askAnyNode(dice, timestamp));
+        }
+    }
+}
