@@ -8,6 +8,7 @@ import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.Outcome;
 import io.lhstore.client.engine.CommitStage;
 import io.lhstore.client.engine.Engine;
+import io.lhstore.client.engine.Mishaps;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
 import io.lhstore.protocol.Keys;
@@ -142,7 +143,7 @@ final class Recorded {
     CompletableFuture<Long> dieAt(CommitStage stage) {
         return start().thenCompose(started -> {
             attempt.committing();
-            return txn.dieAt(writes, stage).whenComplete((timestamp, failure) -> {
+            return Mishaps.dieAt(txn, writes, stage).whenComplete((timestamp, failure) -> {
                 if (failure != null) {
                     failed(failure);
                 } else if (timestamp == 0) {

@@ -9,6 +9,7 @@ import io.lhstore.client.Snapshot;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.engine.CommitStage;
+import io.lhstore.client.engine.Mishaps;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
 import io.lhstore.protocol.Keys;
@@ -204,15 +205,15 @@ public final class BlockingTransaction implements Transaction {
         if (writes.view().isEmpty()) {
             throw new IllegalArgumentException("a transaction with no writes has no commit to die in");
         }
-        return Driver.join(end(() ->
-                txn.dieAt(writes, stage).thenApply(timestamp -> txn.handle().orElseThrow())));
+        return Driver.join(end(() -> Mishaps.dieAt(txn, writes, stage)
+                .thenApply(timestamp -> txn.handle().orElseThrow())));
     }
 
     /** See {@code Crashes.stallAtLocks}. */
     public long stallAtLocks(BooleanSupplier stall) {
         CompletableFuture<Void> locked = new CompletableFuture<>();
         CompletableFuture<Boolean> verdict = new CompletableFuture<>();
-        CompletableFuture<Long> result = end(() -> txn.stallAtLocks(writes, () -> {
+        CompletableFuture<Long> result = end(() -> Mishaps.stallAtLocks(txn, writes, () -> {
             locked.complete(null);
             return verdict;
         }));

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,19 +39,16 @@ final class Commit {
 
     private static final int CLEAN_UP_KEYS_PER_MILLI = 5;
 
-    /** What a test wants to happen: a death at some stage, or a stall with all keys locked, until told whether to go on. */
-    record Mishap(@Nullable CommitStage death, @Nullable Supplier<CompletableFuture<Boolean>> stall) {
-        static final Mishap NONE = new Mishap(null, null);
-    }
-
     private final Engine engine;
     private final Turns turns;
     private final long start;
-    private final Mishap mishap;
     /** The primary first. */
     private final List<Map.Entry<ByteString, Optional<ByteString>>> writes;
 
     private final CompletableFuture<Long> result = new CompletableFuture<>();
+    /** The commit timestamp that was asked for beside the locks. */
+    private @Nullable CompletableFuture<Request.Commit.Builder> early;
+
     private long deadline;
     private int refused = -1;
 
@@ -62,12 +58,11 @@ final class Commit {
     /** The keys whose leaders are in no hurry for their commits. */
     private final BitSet mayLinger = new BitSet();
 
-    Commit(Engine engine, long start, Writes writes, Turns turns, long deadline, Mishap mishap) {
+    Commit(Engine engine, long start, Writes writes, Turns turns, long deadline) {
         this.engine = engine;
         this.start = start;
         this.turns = turns;
         this.deadline = deadline;
-        this.mishap = mishap;
         this.writes = new ArrayList<>(writes.view().entrySet());
         Collections.swap(this.writes, 0, choosePrimary());
         if ((long) key(0).size() * this.writes.size() > PRIMARY_COPIES_BYTES) {
@@ -113,37 +108,42 @@ final class Commit {
         return refused < 0 ? null : key(refused);
     }
 
-    /** Gives the commit timestamp, or 0 after a death that came before the decision. */
-    @SuppressWarnings("FutureReturnValueIgnored")
+    int keys() {
+        return writes.size();
+    }
+
+    /** Gives the commit timestamp. */
     CompletableFuture<Long> run() {
-        CommitStage death = mishap.death();
-        int keys = death == CommitStage.SOME_LOCKS ? Math.max(1, writes.size() / 2) : writes.size();
+        return lock(keys(), this::commitPrimary).thenApply(this::commitSecondaries);
+    }
+
+    /** Locks the first so many keys, and then takes the next step. Gives the result that some step comes to. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    CompletableFuture<Long> lock(int keys, Runnable next) {
         Batch prewrites = new Batch(engine.calls, keys, deadline, this::prewrite, this::judgePrewrite);
         engine.renewals.start(this);
-        CompletableFuture<Request.Commit.Builder> early = engine.featureLevel() >= 2 ? askOracle() : null;
+        early = engine.featureLevel() >= 2 ? askOracle() : null;
         prewrites.run().whenComplete((locked, failure) -> {
             if (failure != null) {
                 abort(prewrites.sent(), failure);
-            } else if (death == CommitStage.SOME_LOCKS || death == CommitStage.ALL_LOCKS) {
-                succeed(0);
-            } else if (mishap.stall() != null) {
-                mishap.stall().get().thenAccept(this::resume);
-            } else if (early != null) {
-                early.whenComplete(this::decideIfHighEnough);
             } else {
-                takeTimestamp();
+                next.run();
             }
         });
         return result;
     }
 
-    private void resume(boolean proceed) {
-        deadline = engine.deadline();
-        if (proceed) {
-            takeTimestamp();
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void commitPrimary() {
+        if (early != null) {
+            early.whenComplete(this::decideIfHighEnough);
         } else {
-            abort(writes.size(), new ConflictException("rolled back by its owner"));
+            takeTimestamp();
         }
+    }
+
+    void renewDeadline() {
+        deadline = engine.deadline();
     }
 
     private Request.Builder prewrite(int index) {
@@ -185,7 +185,7 @@ final class Commit {
 
     /** With every key locked, any new timestamp will do. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    private void takeTimestamp() {
+    void takeTimestamp() {
         askOracle().whenComplete(this::decide);
     }
 
@@ -213,7 +213,7 @@ final class Commit {
                 deadline,
                 response -> {
                     switch (response.getCode()) {
-                        case OK -> committed(decision.getCommit());
+                        case OK -> succeed(decision.getCommit());
                         case ROLLED_BACK ->
                             abort(writes.size(), new ConflictException("rolled back: its locks had expired"));
                         default -> unknown(Engine.failure(response));
@@ -222,33 +222,30 @@ final class Commit {
                 this::unknown);
     }
 
-    private void committed(long timestamp) {
-        if (mishap.death() == null) {
-            Request.Commit secondary = Request.Commit.newBuilder()
-                    .setCommit(timestamp)
-                    .setSecondary(true)
-                    .build();
-            if (writes.size() > UNACKNOWLEDGED_KEYS) {
-                cleanUp(
-                        writes.size() - 1,
-                        i -> Engine.request(key(i + 1), start).setCommit(secondary));
-            } else {
-                for (int i = 1; i < writes.size(); i++) {
-                    engine.calls.post(Engine.request(key(i), start).setCommit(secondary), !mayLinger.get(i));
-                }
+    /** Returns the timestamp. */
+    long commitSecondaries(long timestamp) {
+        Request.Commit secondary = Request.Commit.newBuilder()
+                .setCommit(timestamp)
+                .setSecondary(true)
+                .build();
+        if (writes.size() > UNACKNOWLEDGED_KEYS) {
+            cleanUp(writes.size() - 1, i -> Engine.request(key(i + 1), start).setCommit(secondary));
+        } else {
+            for (int i = 1; i < writes.size(); i++) {
+                engine.calls.post(Engine.request(key(i), start).setCommit(secondary), !mayLinger.get(i));
             }
         }
-        succeed(timestamp);
+        return timestamp;
     }
 
-    private void succeed(long timestamp) {
+    void succeed(long timestamp) {
         engine.renewals.stop(this);
         turns.used();
         result.complete(timestamp);
     }
 
     /** The primary is always rolled back, so that its marker settles any lock that a late prewrite still makes. */
-    private void abort(int sent, Throwable failure) {
+    void abort(int sent, Throwable failure) {
         int skipped = refused > 0 ? refused : sent;
         cleanUp(
                 skipped < sent ? sent - 1 : sent,

@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,17 +147,7 @@ public final class Txn {
 
     /** Gives the commit timestamp; with no writes, the start. Success closes it. */
     public CompletableFuture<Long> commit(Writes writes) {
-        return commit(writes, Commit.Mishap.NONE);
-    }
-
-    /** Commits as far as the stage, and then sends nothing more. Gives the commit timestamp, or 0 if there is none. */
-    public CompletableFuture<Long> dieAt(Writes writes, CommitStage stage) {
-        return commit(writes, new Commit.Mishap(stage, null));
-    }
-
-    /** Locks every key and calls {@code stall}, then keeps renewing until that says to commit or to roll back. */
-    public CompletableFuture<Long> stallAtLocks(Writes writes, Supplier<CompletableFuture<Boolean>> stall) {
-        return commit(writes, new Commit.Mishap(null, stall));
+        return commit(writes, Commit::run);
     }
 
     /** For {@link Engine#outcome}, once a commit has sent its prewrites. */
@@ -166,7 +155,7 @@ public final class Txn {
         return Optional.ofNullable(commit).map(sent -> sent.handle().text());
     }
 
-    private CompletableFuture<Long> commit(Writes writes, Commit.Mishap mishap) {
+    CompletableFuture<Long> commit(Writes writes, Function<Commit, CompletableFuture<Long>> steps) {
         if (closed || committing) {
             throw new IllegalStateException("the transaction has ended");
         }
@@ -176,11 +165,12 @@ public final class Txn {
         return start(deadline)
                 .thenCompose(timestamp -> writes.view().isEmpty()
                         ? CompletableFuture.completedFuture(timestamp)
-                        : write(timestamp, writes, deadline, mishap))
+                        : write(timestamp, writes, deadline, steps))
                 .whenComplete((timestamp, failure) -> ended(failure == null ? null : Engine.cause(failure)));
     }
 
-    private CompletableFuture<Long> write(long timestamp, Writes writes, long deadline, Commit.Mishap mishap) {
+    private CompletableFuture<Long> write(
+            long timestamp, Writes writes, long deadline, Function<Commit, CompletableFuture<Long>> steps) {
         turns.keepOnly(writes);
         ByteString doomed = null;
         if (attempts != null && engine.options.turns()) {
@@ -193,8 +183,8 @@ public final class Txn {
         if (doomed != null) {
             return CompletableFuture.failedFuture(Commit.conflictOn(doomed));
         }
-        commit = new Commit(engine, timestamp, writes, turns, deadline, mishap);
-        return commit.run();
+        commit = new Commit(engine, timestamp, writes, turns, deadline);
+        return steps.apply(commit);
     }
 
     private void ended(@Nullable Throwable failure) {

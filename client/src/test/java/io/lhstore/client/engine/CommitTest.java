@@ -145,7 +145,7 @@ class CommitTest {
 
     @Test
     void aDeadTransactionSendsNothingMore() {
-        CompletableFuture<Long> death = txn.dieAt(writes("a", "bb"), CommitStage.PRIMARY_COMMITTED);
+        CompletableFuture<Long> death = Mishaps.dieAt(txn, writes("a", "bb"), CommitStage.PRIMARY_COMMITTED);
         script.issueTimestamps();
         script.accept("1 prewrite a", "1 prewrite bb");
         long timestamp = script.issueTimestamps();
