@@ -14,7 +14,7 @@ public enum Operation {
     SCAN(Target.BUCKET, Stage.READ, Access.CLIENT, 1, Validation::scan),
     TURN(Target.BUCKET, Stage.READ, Access.CLIENT, 1, Validation::keyed),
     PREWRITE(Target.BUCKET, Stage.LOCK, Access.CLIENT, 1, Validation::prewrite),
-    LOAD(Target.BUCKET, Stage.LOCK, Access.ADMIN, 2, Validation::load),
+    LOAD(Target.BUCKET, Stage.LOCK, Access.ADMIN, 3, Validation::load),
     COMMIT(Target.BUCKET, Stage.FINISH, Access.CLIENT, 1, Validation::commit),
     ROLLBACK(Target.BUCKET, Stage.FINISH, Access.CLIENT, 1, Validation::keyed),
     CHECK(Target.BUCKET, Stage.OTHER, Access.CLIENT, 1, Validation::keyed),
@@ -33,7 +33,7 @@ public enum Operation {
     ENLIST(Target.CONTROL, Stage.READ, Access.CLIENT, 2, Validation::enlist),
     REMOVE(Target.CONTROL, Stage.OTHER, Access.ADMIN, 1, Validation::none),
 
-    JOB(Target.CONTROL, Stage.OTHER, Access.ADMIN, 3, Validation::none),
+    JOB(Target.CONTROL, Stage.OTHER, Access.ADMIN, 3, Validation::job),
     CONFIGURE(Target.CONTROL, Stage.OTHER, Access.ADMIN, 2, Validation::configure),
     /** Its answer confirms all that went before it on the connection. */
     PING(Target.NODE, Stage.FINISH, Access.CLIENT, 1, Validation::none),

@@ -4,10 +4,12 @@ import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 
 import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.Surroundings;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.FeatureLevel;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Parameters;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -46,6 +49,7 @@ final class Cluster {
     private final Durability durability = new Durability();
     private final List<Host> spared = new ArrayList<>();
     private Consumer<RowChange> rowWitness = change -> {};
+    private BiConsumer<Host, ClusterJob> carrier = (host, job) -> {};
 
     Cluster(World world, Settings settings, Supplier<Hardware> hardware, int nodesPerMachine, int zones) {
         this.world = world;
@@ -77,8 +81,19 @@ final class Cluster {
         hosts.add(host);
         host.setRowWitness(change -> rowWitness.accept(change));
         host.setWitness(batch -> durability.synced(host.port(), batch));
+        host.setSurroundings(new Surroundings() {
+            @Override
+            public void carry(ClusterJob job) {
+                carrier.accept(host, job);
+            }
+        });
         host.start();
         return host;
+    }
+
+    /** Does what a node's process does for a job that the node is to carry on. */
+    void whenCarrying(BiConsumer<Host, ClusterJob> process) {
+        carrier = process;
     }
 
     void watchRows(Consumer<RowChange> witness) {

@@ -48,6 +48,7 @@ public final class Availability {
         } else if (next.getKind() == Kind.SPOILED) {
             awaiting = isClosed();
         }
+        awaiting |= next.getLost();
         step = next;
         return clears;
     }

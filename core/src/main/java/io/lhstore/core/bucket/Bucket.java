@@ -16,6 +16,8 @@ import io.lhstore.protocol.wire.BucketState;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Commands;
 import io.lhstore.protocol.wire.LogPoint;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.RestoreStep;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -155,6 +157,8 @@ public final class Bucket implements Machine {
                 case BucketCommand.Lock lock -> lock(lock.lock());
                 case BucketCommand.Commit commit -> commit(commit);
                 case BucketCommand.Load load -> load(load.version());
+                case BucketCommand.Fill fill -> fill(fill);
+                case BucketCommand.Step step -> take(step.step());
                 case BucketCommand.Rollback rollback -> rollBack(rollback);
                 case BucketCommand.RaiseFence raise -> fence = Math.max(fence, raise.fence());
                 case BucketCommand.SetLeaseSpan lease -> leaseSpan = lease.span();
@@ -200,6 +204,26 @@ public final class Bucket implements Machine {
     private void load(RowChange.Version version) {
         newest = Math.max(newest, version.commit());
         rows.change(version);
+    }
+
+    private void fill(BucketCommand.Fill fill) {
+        availability.noteLoad();
+        long commit = fill.commit();
+        for (Response.Entry entry : fill.page().getEntriesList()) {
+            if (entry.getValue().isEmpty()) {
+                pending.restore(entry.getKey(), commit);
+            } else {
+                rows.change(new RowChange.Version(entry.getKey(), commit - 1, commit, entry.getValue()));
+            }
+        }
+        newest = Math.max(newest, commit);
+    }
+
+    private void take(RestoreStep step) {
+        if (availability.take(step, newest)) {
+            pending.clear();
+            rows.change(new RowChange.Clear(range()));
+        }
     }
 
     private void rollBack(BucketCommand.Rollback rollback) {

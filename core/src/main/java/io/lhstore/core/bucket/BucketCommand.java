@@ -7,6 +7,8 @@ import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Command.Kind;
 import io.lhstore.protocol.wire.NoticeList;
 import io.lhstore.protocol.wire.ObserverSet;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.RestoreStep;
 import java.util.List;
 import java.util.Objects;
 
@@ -21,8 +23,13 @@ public sealed interface BucketCommand {
     /** Leaves a marker. {@code lock} is 0 if the transaction has none on the key. */
     record Rollback(ByteString key, long start, long lock) implements BucketCommand {}
 
-    /** A version from a backup. It had no lock, and notifies no observer. */
+    /** A version from a backup, in a log of feature level 2. */
     record Load(RowChange.Version version) implements BucketCommand {}
+
+    /** A page of a backup. Its keys had no locks and notify no observer, and its notices become pending. */
+    record Fill(long commit, Request.Load page) implements BucketCommand {}
+
+    record Step(RestoreStep step) implements BucketCommand {}
 
     record RaiseFence(long fence) implements BucketCommand {}
 
@@ -44,6 +51,8 @@ public sealed interface BucketCommand {
             case LOAD ->
                 new Load(new RowChange.Version(
                         command.getKey(), command.getStart(), command.getCommit(), command.getValue()));
+            case FILL -> new Fill(command.getCommit(), Messages.parse(Request.Load.parser(), command.getValue()));
+            case STEP -> new Step(Messages.parseCopy(RestoreStep.parser(), command.getValue()));
             case FENCE -> new RaiseFence(command.getStart());
             case LEASE -> new SetLeaseSpan(command.getStart());
             case SPLIT -> new Split();
@@ -71,6 +80,10 @@ public sealed interface BucketCommand {
                         .setCommit(version.commit())
                         .setValue(Objects.requireNonNull(version.value()))
                         .build();
+            case Fill(long commit, Request.Load page) ->
+                of(Kind.FILL).setCommit(commit).setValue(page.toByteString()).build();
+            case Step(RestoreStep step) ->
+                of(Kind.STEP).setValue(step.toByteString()).build();
             case RaiseFence(long fence) -> of(Kind.FENCE).setStart(fence).build();
             case SetLeaseSpan(long span) -> of(Kind.LEASE).setStart(span).build();
             case Split() -> of(Kind.SPLIT).build();

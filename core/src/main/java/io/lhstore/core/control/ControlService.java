@@ -6,6 +6,7 @@ import io.lhstore.core.runtime.Basics;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Holdup;
 import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.protocol.wire.Report;
@@ -13,6 +14,7 @@ import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Table;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link Controller} for one tenure, and replicates its changes one at a time. */
 public final class ControlService implements Service {
@@ -23,6 +25,7 @@ public final class ControlService implements Service {
     private final Crews crews;
     private final long id;
     private final List<Call> awaitingHolds = new ArrayList<>();
+    private final List<Call> awaitingJobs = new ArrayList<>();
     private boolean changing;
 
     ControlService(Layout layout, Tenure tenure) {
@@ -67,15 +70,22 @@ public final class ControlService implements Service {
             return;
         }
         AdminRequest order = call.request().getAdmin();
+        if (order.hasJob()) {
+            answer(call, controller.jobs.grant(order.getJob()), awaitingJobs);
+            return;
+        }
         if (!order.hasHold()) {
             call.reply(controller.onAdmin(order));
             return;
         }
-        String objection = controller.holds.grant(order.getHold(), context.now(), context.clock.wall());
+        answer(call, controller.holds.grant(order.getHold(), context.now(), context.clock.wall()), awaitingHolds);
+    }
+
+    private void answer(Call call, @Nullable String objection, List<Call> untilDurable) {
         if (objection != null) {
             tenure.confirm(() -> call.reply(Response.Code.INVALID, objection));
         } else {
-            awaitingHolds.add(call);
+            untilDurable.add(call);
         }
     }
 
@@ -89,6 +99,14 @@ public final class ControlService implements Service {
             awaitingHolds.clear();
         }
         awaitingHolds.removeIf(Call::isAnswered);
+        if (!changing && controller.jobs.all().equals(layout.jobs())) {
+            List<ClusterJob> durable = layout.jobs();
+            awaitingJobs.forEach(call ->
+                    tenure.confirm(() -> call.reply(Response.newBuilder().addAllJobs(durable))));
+            awaitingJobs.clear();
+        }
+        awaitingJobs.removeIf(Call::isAnswered);
+        controller.jobs.review(tenure.context().questions::add);
         Table change = changing ? null : controller.nextChange(context.now());
         if (change != null) {
             changing = true;

@@ -48,6 +48,7 @@ public final class Controller {
     private final SlowNodes slowNodes;
     private final Reconfiguration reconfiguration;
     final Holds holds;
+    final Jobs jobs;
     private long collectable;
     private long oracleHeardAt;
     private long lastCallMillis;
@@ -75,6 +76,7 @@ public final class Controller {
         balancer = new Balancer(plan, ring, placer, splitter, tolerance);
         leaderBalancer = new LeaderBalancer(plan, ring, placer, splitter, tolerance);
         catalog = new ObserverCatalog(layout);
+        jobs = new Jobs(layout, catalog);
         retirement = new Retirement(plan, roster);
         slowNodes = new SlowNodes(roster, settings);
         reconfiguration = new Reconfiguration(layout.parameters());
@@ -90,6 +92,7 @@ public final class Controller {
             slowNodes.hear(roster.get(report.getMember().getId()), report.getVitals());
             collectable = report.getCollectable() != 0 ? report.getCollectable() : collectable;
             for (GroupFact fact : report.getGroupsList()) {
+                jobs.hear(fact);
                 if (fact.getGroup() == Groups.ORACLE) {
                     oracleHeardAt = now;
                 }
@@ -191,6 +194,7 @@ public final class Controller {
         if (members.isEmpty()
                 && plan.changes().isEmpty()
                 && holds.all().equals(layout.holds())
+                && jobs.all().equals(layout.jobs())
                 && reconfiguration.parameters().equals(layout.parameters())
                 && featureLevel == layout.featureLevel()
                 && catalog.observers().equals(layout.observers())
@@ -208,6 +212,7 @@ public final class Controller {
                 .setSafePoint(safePoint.safe())
                 .setParameters(reconfiguration.parameters())
                 .addAllHolds(holds.all())
+                .addAllJobs(jobs.all())
                 .addAllMembers(members)
                 .addAllPlacements(plan.changes())
                 .build();

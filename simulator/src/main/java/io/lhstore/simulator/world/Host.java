@@ -4,6 +4,7 @@ import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Environment;
 import io.lhstore.core.io.Network;
 import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.Surroundings;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.node.MisconfiguredException;
 import io.lhstore.core.node.Node;
@@ -42,6 +43,7 @@ public final class Host implements Wires.Endpoint {
     private final Clock clock;
     private Disk disk = Disk.empty();
     private Consumer<LogBatch> witness = batch -> {};
+    private Surroundings surroundings = Surroundings.NONE;
     private Consumer<RowChange> rowWitness = change -> {};
     private boolean damageExpected;
     private boolean wanted;
@@ -71,6 +73,10 @@ public final class Host implements Wires.Endpoint {
     }
 
     /** It is told of each change to the rows of any disk of this machine. */
+    public void setSurroundings(Surroundings surroundings) {
+        this.surroundings = surroundings;
+    }
+
     public void setRowWitness(Consumer<RowChange> witness) {
         rowWitness = witness;
     }
@@ -316,6 +322,7 @@ public final class Host implements Wires.Endpoint {
                     seeds.get(),
                     settings,
                     new Environment(this, lanes, disk.log(), disk.rows(), new MemorySpill(), dice.split()));
+            node.surroundWith(surroundings);
             loop.tickEvery(
                     settings.get(Setting.TICK_MILLIS) * World.MILLI,
                     () -> exitIfRemoved(() -> node.tick(clock.monotonicMillis(), clock.wallMillis())));
