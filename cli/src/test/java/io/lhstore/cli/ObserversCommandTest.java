@@ -1,9 +1,12 @@
 package io.lhstore.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.client.Store;
 import io.lhstore.server.LocalCluster;
+import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -11,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ObserversCommandTest {
     @Test
     @SuppressWarnings("try") // The worker only needs to be open.
-    void aFailingKeyIsShownAsTextAndItsObserverCanBeDropped(@TempDir Path folder) {
+    void aFailingKeyIsShownAsTextAndItsObserverCanBeDropped(@TempDir Path folder) throws IOException {
         try (LocalCluster cluster = LocalCluster.at(folder.resolve("cluster"))
                         .up(LocalCluster.Options.forTests().nodes(1).replicas(1));
                 Store store = cluster.builder().connect()) {
@@ -25,7 +28,22 @@ class ObserversCommandTest {
                         .containsPattern("links +content\\* +1 ")
                         .containsPattern("links +page +content +\\d+ ")
                         .contains("bad\\n\\x1b[2J");
+                assertThat(cli.run("status", "--check").ok()).containsPattern("links +1 +[0-9.]+s +1");
+                Cli.Result strict = cli.run("status", "--check", "--observer-lag", "1ms");
+                assertThat(strict.code()).isOne();
+                assertThat(strict.out()).contains("NOT HEALTHY; 1 observer: behind", "observer links is");
+                try (var page = URI.create("http://" + cluster.address(1) + "/metrics")
+                        .toURL()
+                        .openStream()) {
+                    assertThat(page)
+                            .asString(UTF_8)
+                            .contains(
+                                    "lhstore_observer_backlog{observer=\"links\"} 1.0",
+                                    "lhstore_observer_failing_keys{observer=\"links\"} 1.0",
+                                    "lhstore_observer_age_seconds{");
+                }
             }
+            cli.run("observers", "--drop", "lnks").fails(2, "lnks");
             assertThat(cli.run("observers", "--drop", "links").ok()).contains("no observer");
         }
     }

@@ -185,6 +185,7 @@ public final class Node {
                 .setSafePoint(context.safePoint())
                 .putAllCounters(context.counters.byName());
         info.getConditionBuilder()
+                .addAllObservers(dispatcher.loads())
                 .addAllWarnings(context.surroundings.warnings())
                 .addAllWarnings(succession.warnings());
         Inspection.describe(replicas, what, info);
