@@ -145,6 +145,7 @@ public final class Node {
         if (membership.isMember()) {
             replicas.tick();
             oracleWatch.tick();
+            admission.tick();
             router.tick();
             bucketServices.tick();
             dispatcher.tick();
@@ -181,6 +182,8 @@ public final class Node {
                 .setRefilling(membership.isRefilling())
                 .setDiskFull(context.disk.isFull())
                 .setCondition(reporter.condition())
+                .setQueueMillis(admission.queueMillis())
+                .setStartDelayMillis(admission.startDelayMillis())
                 .setLogBytes(checkpoints.logBytes())
                 .setSafePoint(context.safePoint())
                 .putAllCounters(context.counters.byName());
@@ -203,6 +206,7 @@ public final class Node {
                 .setTableVersion(context.layout.version())
                 .setDiskFull(context.disk.isFull())
                 .setLockCutoff(context.peers.lockCutoff(context.self()))
+                .setStartDelayMillis(admission.startDelayMillis())
                 .setStrained(admission.isStrained() || replicas.isSettling())
                 .setLeaving(context.peers.isGone(context.self()));
     }

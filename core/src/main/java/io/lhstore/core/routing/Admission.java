@@ -8,7 +8,10 @@ import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response.Code;
 
-/** Sheds the work that starts transactions, so that the work that ends them gets through. */
+/**
+ * Keeps the node's queues short by asking clients for a {@link StartDelay}. Where that is not enough to bound its memory,
+ * it sheds the work that starts transactions, so that the work that ends them gets through.
+ */
 public final class Admission {
     /** Even an idle node always has a few records on their way. */
     private static final long IDLE_BACKLOG_BYTES = 64 << 10;
@@ -17,6 +20,9 @@ public final class Admission {
     private final long requestLimit;
     private final long backlogLimit;
     private final long warmUpMillis;
+    private final long tickMillis;
+    private final StartDelay startDelay;
+    private long tickedAt;
     private long requests;
     private long prewriteBytes;
 
@@ -25,6 +31,23 @@ public final class Admission {
         requestLimit = context.settings.get(Setting.REQUEST_LIMIT);
         backlogLimit = context.settings.get(Setting.BACKLOG_BYTES);
         warmUpMillis = 3 * context.settings.get(Setting.ELECTION_MILLIS);
+        tickMillis = context.settings.get(Setting.TICK_MILLIS);
+        startDelay = new StartDelay(Long.getLong("target", 40));
+    }
+
+    /** A tick waits for the loop as long as a frame in a socket's buffer does. */
+    public void tick() {
+        long late = context.now() - tickedAt - tickMillis;
+        tickedAt = context.now();
+        startDelay.sample(tickedAt, Math.max(late, context.disk.readQueueMillis()));
+    }
+
+    public int startDelayMillis() {
+        return startDelay.millis();
+    }
+
+    public int queueMillis() {
+        return startDelay.standingMillis();
     }
 
     /** A new leader serves only once its rows are written, and slowly while its code is cold or old frames fill its sockets. */
@@ -39,6 +62,9 @@ public final class Admission {
         Request request = call.request();
         Operation.Stage stage = Operation.of(request).stage();
         boolean backlogged = stage == Operation.Stage.LOCK && prewriteBytes + context.backlogBytes() > backlogLimit;
+        if (stage == Operation.Stage.READ || stage == Operation.Stage.LOCK) {
+            startDelay.countRequest();
+        }
         requests++;
         prewriteBytes += bytesOf(request);
         if (backlogged || Math.max(requests, context.rows.unfinishedReads()) > limitFor(stage)) {

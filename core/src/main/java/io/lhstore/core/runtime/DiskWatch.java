@@ -7,6 +7,7 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -18,6 +19,8 @@ public final class DiskWatch implements Workers {
     private static final class Queue {
         int outstanding;
         long movedAt;
+        /** How long the last work took, or 0 if the lane has been empty since. */
+        long lastMillis;
     }
 
     private final Workers workers;
@@ -53,8 +56,9 @@ public final class DiskWatch implements Workers {
         if (queue.outstanding++ == 0) {
             queue.movedAt = clock.now();
         }
+        long began = clock.now();
         workers.run(lane, work, result -> {
-            queue.outstanding--;
+            queue.lastMillis = --queue.outstanding == 0 ? 0 : clock.now() - began;
             queue.movedAt = clock.now();
             done.accept(result);
         });
@@ -63,6 +67,11 @@ public final class DiskWatch implements Workers {
     @Override
     public void after(long micros, Runnable action) {
         workers.after(micros, action);
+    }
+
+    /** How long a point read now takes, if reads follow each other without a break. */
+    public long readQueueMillis() {
+        return Objects.requireNonNull(queues.get(Lane.READ)).lastMillis;
     }
 
     /** To be called every tick. */
