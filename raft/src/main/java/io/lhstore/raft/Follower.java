@@ -26,7 +26,12 @@ final class Follower {
     }
 
     void confirm(int leader, RaftMessage message) {
-        host.send(leader, answer(Kind.CONFIRMED).setRound(message.getRound()).build());
+        host.send(
+                leader,
+                answer(Kind.CONFIRMED)
+                        .setRound(message.getRound())
+                        .setUnhurried(message.getUnhurried())
+                        .build());
     }
 
     void append(int leader, RaftMessage message) {
@@ -44,7 +49,11 @@ final class Follower {
             long matched = Math.max(commit, previous + message.getEntriesCount());
             raft.commitThrough(Math.min(matched, message.getCommit()));
             settled = message.getSettled();
-            acknowledge(leader, matched, commit > message.getCommit() ? commit : 0);
+            answerAfterSync(
+                    leader,
+                    appended(matched)
+                            .setCommit(commit > message.getCommit() ? commit : 0)
+                            .setUnhurried(message.getUnhurried()));
         }
     }
 
@@ -63,10 +72,12 @@ final class Follower {
         return message.getIndex() <= raft.commit() || log.has(message.getIndex(), message.getLogTerm());
     }
 
-    void acknowledge(int leader, long index, long newerCommit) {
-        RaftMessage.Builder appended =
-                answer(Kind.APPENDED).setIndex(index).setCommit(newerCommit).setBoot(raft.isProven() ? 0 : raft.boot());
-        answerAfterSync(leader, appended);
+    void acknowledge(int leader, long index) {
+        answerAfterSync(leader, appended(index));
+    }
+
+    private RaftMessage.Builder appended(long index) {
+        return answer(Kind.APPENDED).setIndex(index).setBoot(raft.isProven() ? 0 : raft.boot());
     }
 
     /** An answer is not queued behind its like: heartbeats go on while a disk hangs, which may be for hours. */

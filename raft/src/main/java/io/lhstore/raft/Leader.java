@@ -30,7 +30,11 @@ public final class Leader {
     private List<Progress> voters = List.of();
     private long logged;
 
+    /** Somebody waits for the entries up to here. Later ones may take a heartbeat or two to commit. */
+    private long awaited;
+
     private long startedRound;
+    private long awaitedRound;
     private boolean roundWanted;
     private long confirmedRound;
     private long roundAtLastNudge;
@@ -60,6 +64,16 @@ public final class Leader {
         return append(LogEntry.newBuilder().setCommand(command));
     }
 
+    /** As {@link #propose}, for an entry that nobody waits for unless {@link #hurry} says so. */
+    public long proposeUnhurried(ByteString command) {
+        return store(LogEntry.newBuilder().setCommand(command));
+    }
+
+    /** Somebody now waits for all that has been proposed. */
+    public void hurry() {
+        awaited = log.last();
+    }
+
     public boolean mayReconfigure() {
         return isCurrent() && log.configurationIndex() <= raft.applied() && successor == null;
     }
@@ -75,6 +89,12 @@ public final class Leader {
 
     /** The id of a confirmation round that has not begun yet. Ids are unique within the term. */
     public long nextRound() {
+        awaitedRound = nextUnhurriedRound();
+        return awaitedRound;
+    }
+
+    /** As {@link #nextRound}, for one that nobody waits for. It is not repeated if it is lost. */
+    public long nextUnhurriedRound() {
         roundWanted = true;
         return startedRound + 1;
     }
@@ -89,7 +109,7 @@ public final class Leader {
         if (confirmedRound < roundAtLastNudge) {
             askToConfirm(voters.size());
         }
-        roundAtLastNudge = startedRound;
+        roundAtLastNudge = Math.min(awaitedRound, startedRound);
     }
 
     /** Whether the replica answers, is proven and is being sent the newest entries. */
@@ -153,6 +173,7 @@ public final class Leader {
     public void handOver(int node, long patienceMillis) {
         successor = progress(node);
         handOverDeadline = host.now() + patienceMillis;
+        hurry();
         sendToAll();
         finishHandOver();
     }
@@ -208,7 +229,7 @@ public final class Leader {
         return successor == null
                 && self.voter
                 && raft.isProven()
-                && confirmedRound == startedRound
+                && confirmedRound >= awaitedRound
                 && followers.stream().allMatch(this::needsNoHeartbeat);
     }
 
@@ -272,8 +293,19 @@ public final class Leader {
         }
         for (Progress follower : followers) {
             sendEntries(follower);
+            if (isOwedHurry(follower)) {
+                sendAppend(follower, List.of());
+            }
         }
         startRound();
+    }
+
+    /** Whether it was sent an entry that nobody waited for then, and somebody does now. */
+    private boolean isOwedHurry(Progress follower) {
+        return raft.commit() < awaited
+                && follower.sent >= awaited
+                && Math.max(follower.hurriedThrough, follower.match.any) < awaited
+                && !follower.probing;
     }
 
     private void logEntries() {
@@ -318,7 +350,7 @@ public final class Leader {
         }
         if (lacking > 0) {
             sendToAll();
-        } else if (held) {
+        } else if (held && raft.commit() < awaited) {
             host.heldBack(this, log.last());
         }
     }
@@ -473,7 +505,10 @@ public final class Leader {
         followers.sort((a, b) -> a.round.proven != b.round.proven
                 ? Long.compare(b.round.proven, a.round.proven)
                 : Boolean.compare(host.isFit(b.node), host.isFit(a.node)));
-        RaftMessage confirm = raft.message(Kind.CONFIRM).setRound(startedRound).build();
+        RaftMessage confirm = raft.message(Kind.CONFIRM)
+                .setRound(startedRound)
+                .setUnhurried(confirmedRound >= awaitedRound)
+                .build();
         int asked = 0;
         for (Progress follower : followers) {
             if (follower.voter && asked++ < count) {
@@ -542,8 +577,10 @@ public final class Leader {
                 .setCommit(raft.commit())
                 .setSettled(settled())
                 .setHeir(heir)
+                .setUnhurried(raft.commit() >= awaited && successor == null && isHealthy(follower))
                 .addAllEntries(entries);
         follower.sent = previous + entries.size();
+        follower.hurriedThrough = append.getUnhurried() ? follower.hurriedThrough : follower.sent;
         follower.heardAt = lastSignOf(follower);
         follower.answered = false;
         follower.toldCommit = append.getCommit();
@@ -563,6 +600,11 @@ public final class Leader {
     }
 
     private long append(LogEntry.Builder entry) {
+        awaited = store(entry);
+        return awaited;
+    }
+
+    private long store(LogEntry.Builder entry) {
         log.append(entry.setTerm(raft.term()).build());
         for (Progress follower : followers) {
             follower.catchUp.proposed(log.bytes(log.last() - 1, log.last()));

@@ -37,6 +37,9 @@ final class Progress {
     /** What the last append told it. A commit index of -1 has it sent a heartbeat even if nothing is new. */
     long toldCommit = -1;
 
+    /** The last index that it was asked to acknowledge at once. */
+    long hurriedThrough;
+
     long toldSettled;
     int toldHeir;
 

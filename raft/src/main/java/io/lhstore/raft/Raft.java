@@ -224,7 +224,7 @@ public final class Raft {
         boot = random.nextLong();
         elections.postpone();
         if (leaderId != 0) {
-            follower.acknowledge(leaderId, applied, 0);
+            follower.acknowledge(leaderId, applied);
         }
     }
 

@@ -41,6 +41,7 @@ final class Beats {
         beat = RaftMessage.newBuilder()
                 .setKind(RaftMessage.Kind.BEAT)
                 .setBoot(context.random.nextLong())
+                .setUnhurried(true)
                 .build();
     }
 

@@ -74,8 +74,26 @@ public final class Tenure {
         wake();
     }
 
+    /** As {@link #confirm}, in a round that takes no frames of its own, and so up to two heartbeats. */
+    public void confirmUnhurried(Runnable action) {
+        unconfirmed.add(new Waiter(leader.nextUnhurriedRound(), action));
+        wake();
+    }
+
     public void propose(ByteString command, Runnable applied) {
-        unapplied.add(new Waiter(leader.propose(command), applied));
+        proposeUnhurried(command, applied);
+        hurry();
+    }
+
+    /** The entry may take a heartbeat or two to commit, unless {@link #hurry} is called. */
+    public void proposeUnhurried(ByteString command, Runnable applied) {
+        unapplied.add(new Waiter(leader.proposeUnhurried(command), applied));
+        wake();
+    }
+
+    /** Somebody waits for what has been proposed. */
+    public void hurry() {
+        leader.hurry();
         wake();
     }
 
@@ -109,8 +127,10 @@ public final class Tenure {
         runThrough(unconfirmed, leader::confirmedRound);
     }
 
+    /** The next tenure waits for all that this one proposed. */
     void end() {
         over = true;
+        leader.hurry();
     }
 
     private void runThrough(Queue<Waiter> waiters, LongSupplier reached) {

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.lhstore.core.io.Network;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Counters;
+import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Limits;
@@ -13,8 +14,8 @@ import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -22,8 +23,14 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Gathers all that the node has for one peer or client into one frame, whichever groups it is about. */
+/**
+ * Gathers all that the node has for one peer or client into one frame, whichever groups it is about. A frame that nobody
+ * waits for stays open for a while, so that it can leave with the next message that somebody does wait for.
+ */
 public final class Outbox {
+    /** Beyond this, a frame costs more for its bytes than for being a frame. */
+    private static final int WORTH_SENDING_BYTES = 32 << 10;
+
     /** For a node if it has an id or an address, else for a client's connection. */
     private static final class Draft {
         final Frame.Builder frame = Frame.newBuilder();
@@ -31,6 +38,8 @@ public final class Outbox {
         final long connection;
         final @Nullable String address;
         long bytes;
+        long dueAt = Long.MAX_VALUE;
+        boolean leaving;
 
         Draft(int node, long connection, @Nullable String address) {
             this.node = node;
@@ -41,21 +50,39 @@ public final class Outbox {
 
     private final Network network;
     private final Layout layout;
+    private final Clock clock;
+    private final long heartbeatMillis;
     private final Counters counters;
     private final AnswerFlow flow;
     private final List<Draft> drafts = new ArrayList<>();
-    private final Int2ObjectMap<Draft> byNode = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<Draft> byNode = new Int2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectMap<Draft> byConnection = new Long2ObjectOpenHashMap<>();
+    private long reviewedAt;
 
-    Outbox(Network network, Layout layout, Counters counters, Settings settings) {
+    Outbox(Network network, Layout layout, Clock clock, Counters counters, Settings settings) {
         this.network = network;
         this.layout = layout;
+        this.clock = clock;
+        heartbeatMillis = settings.get(Setting.HEARTBEAT_MILLIS);
         this.counters = counters;
         flow = new AnswerFlow(this::queuedFor, network::room, settings);
     }
 
     public void send(int node, RaftMessage message) {
-        forNode(node, message).addRaft(message);
+        Draft draft = draftFor(node, message);
+        draft.frame.addRaft(message);
+        if (message.getUnhurried() && draft.bytes < WORTH_SENDING_BYTES) {
+            draft.dueAt = Math.min(draft.dueAt, clock.now() + patienceMillis(message));
+        } else {
+            leave(draft);
+        }
+    }
+
+    /** A heartbeat waits a fifth of its period. An answer waits for the next heartbeat to that node, if one is sent. */
+    private long patienceMillis(RaftMessage message) {
+        boolean answer =
+                message.getKind() == RaftMessage.Kind.APPENDED || message.getKind() == RaftMessage.Kind.CONFIRMED;
+        return heartbeatMillis / 5 + (answer ? heartbeatMillis * 11 / 10 : 0);
     }
 
     public void send(int node, PeerMessage message) {
@@ -76,7 +103,7 @@ public final class Outbox {
 
     /** To a node that the table may not list. */
     public void send(String address, PeerMessage message) {
-        open(new Draft(0, 0, address)).frame.addPeer(message);
+        leave(new Draft(0, 0, address)).frame.addPeer(message);
     }
 
     /** A large answer that has no room is held back: {@code serveAgain} runs later, and must lead to this call again. */
@@ -87,7 +114,7 @@ public final class Outbox {
         }
         Draft draft = byConnection.get(connection);
         if (draft == null || draft.bytes >= Limits.FRAME_TARGET_BYTES) {
-            draft = open(new Draft(0, connection, null));
+            draft = leave(new Draft(0, connection, null));
             byConnection.put(connection, draft);
         }
         draft.bytes += response.getSerializedSize();
@@ -101,6 +128,10 @@ public final class Outbox {
 
     /** Sends the frames, after {@code sender} has filled in what each says about this node. */
     public void flush(UnaryOperator<Frame.Builder> sender) {
+        if (reviewedAt != clock.now()) {
+            reviewedAt = clock.now();
+            byNode.values().stream().filter(draft -> draft.dueAt <= reviewedAt).forEach(this::leave);
+        }
         for (Draft draft : drafts) {
             Frame frame = sender.apply(draft.frame).build();
             if (draft.address != null) {
@@ -109,7 +140,7 @@ public final class Outbox {
                 byConnection.remove(draft.connection);
                 network.reply(draft.connection, frame);
             } else {
-                byNode.remove(draft.node);
+                byNode.remove(draft.node, draft);
                 // A node too new for this table is reached once the table has it: senders repeat themselves.
                 Member member = layout.member(draft.node);
                 if (member != null && member.getState() != Member.State.REMOVED) {
@@ -150,17 +181,25 @@ public final class Outbox {
     }
 
     private Frame.Builder forNode(int node, MessageLite message) {
+        return leave(draftFor(node, message)).frame;
+    }
+
+    private Draft draftFor(int node, MessageLite message) {
         Draft draft = byNode.get(node);
         if (draft == null || draft.bytes >= Limits.FRAME_TARGET_BYTES) {
-            draft = open(new Draft(node, 0, null));
+            draft = new Draft(node, 0, null);
             byNode.put(node, draft);
         }
         draft.bytes += message.getSerializedSize();
-        return draft.frame;
+        return draft;
     }
 
-    private Draft open(Draft draft) {
-        drafts.add(draft);
+    /** At the next flush. */
+    private Draft leave(Draft draft) {
+        if (!draft.leaving) {
+            draft.leaving = true;
+            drafts.add(draft);
+        }
         return draft;
     }
 }

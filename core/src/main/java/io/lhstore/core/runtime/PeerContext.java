@@ -19,6 +19,6 @@ public sealed class PeerContext extends Basics permits Context {
 
     PeerContext(Settings settings, Environment environment) {
         super(settings, environment.random());
-        outbox = new Outbox(environment.network(), layout, counters, settings);
+        outbox = new Outbox(environment.network(), layout, clock, counters, settings);
     }
 }

@@ -18,8 +18,8 @@ public enum Setting {
     TURN_MILLIS(1000),
     /** A request that has waited this long is sent back for a retry. */
     WAIT_MILLIS(1000),
-    /** How far above an issued timestamp a leader answers reads with no round. Of use only above two heartbeats. */
-    LEASE_MILLIS(300),
+    /** How far above an issued timestamp a leader answers reads with no round. Of use only above three heartbeats. */
+    LEASE_MILLIS(400),
     /** How far ahead of use the oracle commits its ceiling. */
     CEILING_MILLIS(3000),
     /** Open snapshots hold the safe point back at most this long. */

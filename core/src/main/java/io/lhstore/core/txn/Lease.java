@@ -21,7 +21,7 @@ final class Lease {
     private static final int FEATURE_LEVEL = 2;
 
     /** A bucket that has not been read for this long renews its lease no more. */
-    private static final long KEPT_MILLIS = 2000;
+    private static final long KEPT_MILLIS = 10_000;
 
     private final Bucket bucket;
     private final Tenure tenure;
@@ -88,11 +88,15 @@ final class Lease {
 
     /** Runs the action after a confirmation round, which also renews the lease. */
     void confirm(Runnable action) {
+        tenure.confirm(renewal(action));
+    }
+
+    private Runnable renewal(Runnable action) {
         long issued = oracle.newest();
-        tenure.confirm(() -> {
+        return () -> {
             end = Math.max(end, issued + span);
             action.run();
-        });
+        };
     }
 
     boolean isKept() {
@@ -103,7 +107,7 @@ final class Lease {
     void beat() {
         if (isKept()) {
             tenure.leases().renewed();
-            confirm(() -> {});
+            tenure.confirmUnhurried(renewal(() -> {}));
             oracle.refresh();
         }
     }

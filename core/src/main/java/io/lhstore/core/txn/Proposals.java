@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class Proposals {
     private static final Commands.Builder SPENT = Commands.newBuilder();
 
+    /** A batch of this size is worth frames of its own. */
+    private static final int LARGE_BYTES = 16 << 10;
+
     private final Tenure tenure;
     private final Consumer<Cell> onApplied;
     private final Consumer<Cell> onWritten;
@@ -63,6 +66,9 @@ final class Proposals {
             action.run();
         } else {
             batch.untilApplied.add(call, action);
+            if (batch.commands == SPENT) {
+                tenure.hurry();
+            }
             tenure.wake();
         }
     }
@@ -91,9 +97,12 @@ final class Proposals {
     void flush(boolean all) {
         Batch batch = open;
         if (batch != null && (all || hurried || !batch.untilApplied.isEmpty())) {
+            tenure.proposeUnhurried(batch.commands.build().toByteString(), () -> applied(batch));
+            if (hurried || batch.bytes >= LARGE_BYTES || !batch.untilApplied.isEmpty()) {
+                tenure.hurry();
+            }
             hurried = false;
             open = null;
-            tenure.propose(batch.commands.build().toByteString(), () -> applied(batch));
             // Cells keep their last batch, and must not keep its values or each other.
             batch.commands = SPENT;
         }
