@@ -32,6 +32,7 @@ final class Calls {
 
     private static final int GOODBYE_MILLIS = 1000;
 
+    final Voided voided;
     private final Timers timers;
     private final Peers peers;
     private final Router router;
@@ -40,6 +41,9 @@ final class Calls {
     private final TableFetcher tables;
     private final Map<Long, Call> pending = new LinkedHashMap<>();
     private final Timers.Chore sweeper;
+    /** The generation that the pending calls are for. Another engine of the store may be the first to learn of the next. */
+    private long generation;
+
     private long sweptAt;
     private long nextId = Peers.FIRST_CALL_ID;
     private @Nullable CompletableFuture<Void> closed;
@@ -50,6 +54,7 @@ final class Calls {
         this.router = router;
         this.backoff = backoff;
         this.tally = tally;
+        this.voided = new Voided(timers);
         this.sweeper = timers.chore(SWEEP_MILLIS, this::sweep);
         this.tables = new TableFetcher(timers, router, this::start);
     }
@@ -79,7 +84,7 @@ final class Calls {
 
     /** 0 until a node has answered. */
     long cluster() {
-        return router.cluster.id();
+        return generation;
     }
 
     boolean isClosed() {
@@ -91,6 +96,9 @@ final class Calls {
         Call call = new Call(request, timers.now() + GOODBYE_MILLIS, response -> {}, failure -> {});
         if (closed != null) {
             start(call);
+            return;
+        }
+        if (voided.covers(request)) {
             return;
         }
         Peer peer = router.choose(call);
@@ -109,6 +117,10 @@ final class Calls {
     }
 
     private void send(Call call, Peer peer) {
+        if (voided.covers(call.request)) {
+            timers.after(0, () -> refuseVoided(call));
+            return;
+        }
         Request request = call.request.build();
         call.peer = peer;
         call.sentAt = timers.now();
@@ -131,9 +143,10 @@ final class Calls {
     }
 
     void receive(Peer peer, Frame frame) {
-        if (!router.cluster.accepts(frame.getCluster())) {
-            peers.heardForeigner(peer);
-            disconnected(peer, peer.trouble);
+        boolean accepted = router.cluster.accepts(frame);
+        followGeneration();
+        if (!accepted || (frame.getCluster() != generation && frame.getCluster() != 0)) {
+            refuse(peer, frame);
             return;
         }
         peers.heard(peer);
@@ -149,6 +162,45 @@ final class Calls {
             }
         }
         tables.heardOf(frame.getTableVersion());
+    }
+
+    private void refuse(Peer peer, Frame frame) {
+        if (!router.cluster.isEarlier(frame.getCluster())) {
+            boolean rival = frame.hasLineage()
+                    && frame.getLineage().getCluster()
+                            == router.cluster.lineage().getCluster();
+            peers.heardForeigner(
+                    peer, rival ? "it was recovered apart from this store's cluster" : "it belongs to another cluster");
+            disconnected(peer, peer.trouble);
+            return;
+        }
+        disconnected(peer, "it is from before a recovery of the cluster");
+        // It may be cut off from every node that knows.
+        if (!frame.getResponsesList().stream().allMatch(response -> response.getId() == Peers.TELLING_ID)) {
+            peers.tell(peer, router.cluster.lineage());
+        }
+    }
+
+    private void followGeneration() {
+        long known = router.cluster.id();
+        if (known == generation) {
+            return;
+        }
+        boolean recovered = generation != 0;
+        generation = known;
+        if (recovered) {
+            voided.addAll(pending.values());
+            peers.dropUnsent(voided::covers);
+            List.copyOf(pending.values()).stream()
+                    .filter(call -> voided.covers(call.request))
+                    .forEach(this::refuseVoided);
+        }
+    }
+
+    private void refuseVoided(Call call) {
+        if (cancel(call)) {
+            call.answered.accept(Voided.ANSWER);
+        }
     }
 
     private void answer(Call call, Peer peer, int node, Response response) {
@@ -269,7 +321,8 @@ final class Calls {
     }
 
     void flush() {
-        peers.flush(router.cluster.id());
+        followGeneration();
+        peers.flush(generation);
         if (closed != null && !closed.isDone() && pending.isEmpty()) {
             peers.closeAll();
             closed.complete(null);

@@ -134,7 +134,7 @@ public final class Engine {
         // Any answer says which cluster this is.
         return oracle.timestamp(deadline)
                 .thenCompose(answered -> {
-                    parsed.requireCluster(calls.cluster());
+                    parsed.requireCluster(router.cluster);
                     return call(check, deadline);
                 })
                 .thenApply(response -> switch (response.getCode()) {

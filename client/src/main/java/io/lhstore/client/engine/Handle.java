@@ -30,8 +30,8 @@ record Handle(long cluster, long start, ByteString primary) {
         throw new IllegalArgumentException("not the whole handle of a commit: " + text);
     }
 
-    void requireCluster(long asked) {
-        if (asked != cluster) {
+    void requireCluster(KnownCluster asked) {
+        if (asked.id() != cluster && !asked.isEarlier(cluster)) {
             throw new IllegalArgumentException("the handle is from another cluster, or from before a restore,"
                     + " so this cluster can't tell whether it committed");
         }

@@ -1,15 +1,21 @@
 package io.lhstore.client.engine;
 
+import io.lhstore.protocol.Lineages;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Lineage;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 
-/** What all engines of one store share: the cluster that answered first, and its newest list of nodes. Thread-safe. */
+/**
+ * What all engines of one store share: the cluster that answered first, its newest generation, and its newest list of
+ * nodes. Thread-safe.
+ */
 public final class KnownCluster {
     /** The addresses of the members, and those of removed members, as of a version of the table. */
     record Nodes(long version, List<String> members, List<String> retired) {}
 
     private final List<String> seeds;
-    private final AtomicLong id = new AtomicLong();
+    private volatile long id;
+    private volatile Lineage lineage = Lineage.getDefaultInstance();
     private volatile Nodes nodes = new Nodes(0, List.of(), List.of());
 
     /** @param seeds the addresses that the user gave */
@@ -21,14 +27,37 @@ public final class KnownCluster {
         return seeds;
     }
 
-    /** 0 until a member has answered. */
+    /** The id of the generation. 0 until a member has answered. */
     long id() {
-        return id.get();
+        return id;
     }
 
-    /** Whether a frame with this id may be believed. A node that is in no cluster yet sends 0. */
-    boolean accepts(long cluster) {
-        return cluster == 0 || cluster == id.get() || id.compareAndSet(0, cluster) || cluster == id.get();
+    Lineage lineage() {
+        return lineage;
+    }
+
+    /** Whether the frame may be believed. One from a later generation makes that the only one. */
+    boolean accepts(Frame frame) {
+        if (frame.getCluster() == 0) {
+            // The node is in no cluster yet.
+            return true;
+        }
+        if (id == 0 || frame.hasLineage()) {
+            follow(frame.getCluster(), frame.getLineage());
+        }
+        return frame.getCluster() == id;
+    }
+
+    private synchronized void follow(long generation, Lineage itsLineage) {
+        if (id == 0 || Lineages.includes(itsLineage, id)) {
+            lineage = itsLineage;
+            id = generation;
+        }
+    }
+
+    /** Whether a recovery has ended that generation. */
+    boolean isEarlier(long generation) {
+        return !Lineages.after(lineage, generation).isEmpty();
     }
 
     Nodes nodes() {

@@ -40,6 +40,7 @@ final class Oracle {
     Oracle(Timers timers, Calls calls) {
         this.timers = timers;
         this.calls = calls;
+        calls.voided.watch(open::values);
         this.checker = timers.chore(CHECK_MILLIS, this::check);
     }
 

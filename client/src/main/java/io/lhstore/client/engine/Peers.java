@@ -1,7 +1,9 @@
 package io.lhstore.client.engine;
 
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Lineage;
 import io.lhstore.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -9,13 +11,17 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** The connections: packs requests into frames, tells slow nodes from silent ones, and closes what is idle. */
 final class Peers {
     /** No call has this id, so the answer counts only as a sign of life. */
     private static final Request PING = Request.newBuilder().setId(1).build();
 
-    static final long FIRST_CALL_ID = PING.getId() + 1;
+    /** Nor has any this one, that of a {@link #tell}. */
+    static final long TELLING_ID = PING.getId() + 1;
+
+    static final long FIRST_CALL_ID = TELLING_ID + 1;
 
     private static final int PING_MILLIS = 150;
     private static final int SUSPECT_MILLIS = 400;
@@ -80,6 +86,20 @@ final class Peers {
             lingerEnd.wake();
         }
         peer.outbox.add(request);
+    }
+
+    /** Has a node of an earlier generation move on, or stop. Under TLS, it heeds only an administrator. */
+    void tell(Peer peer, Lineage lineage) {
+        send(
+                peer,
+                Request.newBuilder()
+                        .setId(TELLING_ID)
+                        .setAdmin(AdminRequest.newBuilder().setAdopt(lineage))
+                        .build());
+    }
+
+    void dropUnsent(Predicate<Request> unwanted) {
+        byAddress.values().forEach(peer -> peer.outbox.removeIf(unwanted));
     }
 
     private void hurry(Peer peer) {
@@ -148,8 +168,8 @@ final class Peers {
     }
 
     /** The next connection looks the name up again, and may so reach another node. */
-    void heardForeigner(Peer peer) {
-        peer.hungUp("it belongs to another cluster");
+    void heardForeigner(Peer peer, String reason) {
+        peer.hungUp(reason);
         peer.foreign = true;
         transport.close(peer.address);
     }
