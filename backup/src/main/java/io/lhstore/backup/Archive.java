@@ -27,6 +27,9 @@ interface Archive {
     /** The file appears whole and durable, or not at all. */
     void write(String name, Durable.Content content) throws IOException;
 
+    /** As {@link #write}, unless the file exists. Of several who try at once, at most one gets true. */
+    boolean claim(String name, byte[] content) throws IOException;
+
     /** Removes what writers left that died, and makes the place itself durable. */
     default void finish() throws IOException {}
 

@@ -10,30 +10,26 @@ import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.Errand;
-import io.lhstore.protocol.wire.KeyGap;
+import io.lhstore.protocol.wire.ErrandState;
+import io.lhstore.protocol.wire.PartLabel;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Directs a backup. All that it knows is in the archive, so any node can take over, also after the command's death. */
 final class BackupJob {
-    private static final String PLAN = "plan.json";
-
     /** How long an interrupted backup can be resumed. Meanwhile nothing is cleaned up. */
     private static final Duration HOLD = Duration.ofMinutes(30);
 
     private static final long RENEWAL_NANOS = Duration.ofMinutes(1).toNanos();
-
-    /** The parts are the buckets of a file of that size, whatever splits later. */
-    record Plan(long job, long cluster, long timestamp, int buckets, List<Contents.Observer> observers) {}
 
     private final Store store;
     private final Archive archive;
@@ -56,7 +52,7 @@ final class BackupJob {
         archive.create();
         Set<String> files = archive.list();
         long asked = job.getBackup().getTimestamp();
-        if (files.stream().allMatch(name -> name.startsWith(PLAN) && name.endsWith(Durable.PARTIAL))) {
+        if (files.stream().allMatch(name -> name.startsWith(Plan.FILE) && name.endsWith(Durable.PARTIAL))) {
             try (Snapshot snapshot = asked == 0 ? store.snapshot() : store.snapshotAt(asked)) {
                 Plan plan = new Plan(
                         job.getId(),
@@ -64,36 +60,50 @@ final class BackupJob {
                         snapshot.timestamp(),
                         layout.buckets(),
                         observers(store.admin().copying().layout()));
-                archive.write(PLAN, out -> Contents.JSON.writeValue(out, plan));
-                copy(plan, snapshot, files);
+                if (archive.claim(Plan.FILE, Contents.JSON.writeValueAsBytes(plan))) {
+                    finish(plan, copy(plan, snapshot, files));
+                    return;
+                }
             }
-            return;
+            files = archive.list();
         }
-        Plan plan = files.contains(PLAN) ? Contents.JSON.readValue(archive.readAll(PLAN), Plan.class) : null;
-        boolean finished = files.contains(Contents.SUMS);
-        if (plan == null || (plan.job() != job.getId() && !job.getResume())) {
-            throw new IllegalArgumentException(archive + " is not empty: "
-                    + (plan == null || finished
-                            ? "a backup needs a new or empty place"
-                            : "to finish the backup there, add --resume"));
-        } else if (plan.cluster() != layout.parameters().getCluster() || (asked != 0 && asked != plan.timestamp())) {
-            throw new IllegalArgumentException("the backup in " + archive + " is of another cluster or timestamp");
-        } else if (finished) {
-            report(Contents.read(archive));
+        if (!files.contains(Plan.FILE)) {
+            throw notEmpty("a backup needs a new or empty place");
+        }
+        Plan plan = Plan.read(archive);
+        if (plan.job() != job.getId() && files.contains(Contents.SUMS)) {
+            throw notEmpty("it has a finished backup, and another needs a new or empty place");
+        } else if (plan.cluster() != layout.parameters().getCluster()) {
+            throw notEmpty("a backup of another cluster was begun there");
+        } else if (plan.job() != job.getId() && !job.getResume()) {
+            throw notEmpty("a backup was begun there; if that was interrupted, --resume finishes it");
+        } else if (asked != 0 && asked != plan.timestamp()) {
+            throw notEmpty("a backup of another timestamp was begun there");
+        } else if (files.contains(Contents.SUMS)) {
+            // This job's earlier director got that far, and may have left its hold.
+            held = true;
+            finish(plan, Contents.read(archive));
             return;
         }
         try (Snapshot snapshot = store.snapshotAt(plan.timestamp())) {
-            copy(plan, snapshot, files);
+            finish(plan, copy(plan, snapshot, files));
         }
     }
 
-    private void copy(Plan plan, Snapshot snapshot, Set<String> files) throws IOException {
+    private IllegalArgumentException notEmpty(String reason) {
+        return new IllegalArgumentException(archive + " is not empty: " + reason);
+    }
+
+    /** Returns what the place holds in the end, which is another director's work if that one finished first. */
+    private Contents copy(Plan plan, Snapshot snapshot, Set<String> files) throws IOException {
         tally.update(state -> state.setTimestamp(plan.timestamp()));
-        Map<String, String> written = new HashMap<>();
-        files.forEach(name -> written.put(PartFile.stem(name), name));
+        Map<Range, List<String>> earlier = files.stream()
+                .filter(name -> PartFile.backup(name).equals(OptionalLong.of(plan.job())))
+                .collect(Collectors.groupingBy(PartFile::range));
         List<Dispatcher.Part> parts = IntStream.range(0, plan.buckets())
                 .mapToObj(bucket -> Range.of(bucket, Lh.bucketLevel(bucket, plan.buckets())))
-                .map(range -> new Dispatcher.Part(range.first(), () -> errand(range, plan, written)))
+                .map(range -> new Dispatcher.Part(
+                        range.first(), () -> errand(range, plan, earlier.getOrDefault(range, List.of()))))
                 .toList();
         hold(snapshot);
         List<Dispatcher.Result> results = new Dispatcher(crew, job, tally, parts).run(_ -> {
@@ -103,27 +113,38 @@ final class BackupJob {
         });
 
         Set<String> present = archive.list();
-        SortedMap<String, String> sums = new TreeMap<>();
+        // Some servers ignore a claim's condition. Of two backups that both write and then look, one sees the other.
+        if (present.stream().anyMatch(name -> PartFile.backup(name).orElse(plan.job()) != plan.job())) {
+            throw notEmpty("another backup has written there too");
+        }
+        List<Contents.Part> written = new ArrayList<>();
         Gaps gaps = new Gaps();
         for (Dispatcher.Result result : results) {
-            if (!present.contains(result.file())) {
+            ErrandState part = result.state();
+            if (!present.contains(part.getFile())) {
                 throw new IllegalArgumentException(
-                        archive + " is not the same place for every node: " + result.file() + " is missing here");
+                        archive + " is not the same place for every node: " + part.getFile() + " is missing here");
             }
-            sums.put(result.file(), result.state().getSha256());
-            result.state().getGapsList().forEach(gap -> gaps.add(Gap.decode(gap)));
+            written.add(new Contents.Part(part.getFile(), part.getSha256(), part.getKeys()));
+            part.getGapsList().forEach(gap -> gaps.add(Gap.decode(gap)));
         }
-        List<KeyGap> leftOut = gaps.list().stream().map(Gap::encoded).toList();
-        if (!leftOut.isEmpty() && !job.getSkipUnavailable()) {
+        return Contents.of(plan, gaps.list().stream().map(Gap::encoded).toList(), written)
+                .seal(archive);
+    }
+
+    private void finish(Plan plan, Contents contents) {
+        try {
+            if (held) {
+                store.admin().holds().release(holdName(plan.timestamp()));
+            }
+        } catch (RefusedException | UnavailableException e) {
+            // The backup is done, and the hold runs out.
+        }
+        if (!contents.gaps().isEmpty() && !job.getSkipUnavailable()) {
             throw new IllegalArgumentException(
-                    "this backup was begun with --skip-unavailable, and must be finished with it");
+                    "the backup in " + archive + " is partial: another command finished it with --skip-unavailable");
         }
-        Contents contents = new Contents(plan.timestamp(), tally.state().getKeys(), leftOut, plan.observers(), sums);
-        report(contents);
-        contents.write(archive);
-        if (held) {
-            store.admin().holds().release(holdName(snapshot));
-        }
+        contents.report(tally);
     }
 
     private static List<Contents.Observer> observers(Layout layout) {
@@ -137,22 +158,18 @@ final class BackupJob {
                 .toList();
     }
 
-    /** A file that an earlier director had written is read again for its checksum. */
-    private static Errand.Builder errand(Range range, Plan plan, Map<String, String> written) {
-        long timestamp = plan.timestamp();
-        String file = written.get(PartFile.stem(range, timestamp));
-        return file != null
-                ? Errand.newBuilder().setRead(Errand.Read.newBuilder().setFile(file))
-                : Errand.newBuilder()
-                        .setSave(Errand.Save.newBuilder()
-                                .setFile(PartFile.name(
-                                        range,
-                                        timestamp,
-                                        ThreadLocalRandom.current().nextInt()))
-                                .setTimestamp(timestamp)
-                                .setObserved(!plan.observers().isEmpty())
-                                .setFirst(range.first())
-                                .setLast(range.last()));
+    private static Errand.Builder errand(Range range, Plan plan, List<String> earlier) {
+        PartLabel label = PartFile.label(plan.cluster(), plan.job(), plan.timestamp(), range);
+        return Errand.newBuilder()
+                .setSave(Errand.Save.newBuilder()
+                        .setFile(
+                                PartFile.name(label, ThreadLocalRandom.current().nextInt()))
+                        .setLabel(label)
+                        .addAllEarlier(earlier)
+                        .setTimestamp(plan.timestamp())
+                        .setObserved(!plan.observers().isEmpty())
+                        .setFirst(range.first())
+                        .setLast(range.last()));
     }
 
     /**
@@ -161,7 +178,7 @@ final class BackupJob {
      */
     private void hold(Snapshot snapshot) {
         try {
-            store.admin().holds().create(holdName(snapshot), snapshot, HOLD);
+            store.admin().holds().create(holdName(snapshot.timestamp()), snapshot, HOLD);
             held = true;
             renewedAt = System.nanoTime();
         } catch (RefusedException | UnavailableException e) {
@@ -169,13 +186,7 @@ final class BackupJob {
         }
     }
 
-    private static String holdName(Snapshot snapshot) {
-        return "backup-" + snapshot.timestamp();
-    }
-
-    private void report(Contents contents) {
-        tally.update(state -> state.setTimestamp(contents.timestamp())
-                .setKeys(contents.keys())
-                .addAllGaps(contents.gaps()));
+    private static String holdName(long timestamp) {
+        return "backup-" + timestamp;
     }
 }

@@ -4,32 +4,55 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.KeyGap;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a finished backup says of itself. SHA256SUMS is written last: without it, the backup is partial.
+ * What a finished backup says of itself. SHA256SUMS is written last: without it, the backup is unfinished.
  *
- * @param sums the SHA-256 of each file by its name, the manifest aside
+ * @param cluster 0 if the backup does not say, as in format 1
+ * @param backup its random id; 0 before format 3
+ * @param gaps what it left out; it is whole only if there is none
+ * @param parts in the order of their names; from format 2 on, their ranges follow one another and cover all positions
  */
 record Contents(
-        long timestamp, long keys, List<KeyGap> gaps, List<Observer> observers, SortedMap<String, String> sums) {
+        int format,
+        long cluster,
+        long backup,
+        long timestamp,
+        long keys,
+        List<KeyGap> gaps,
+        List<Observer> observers,
+        List<Part> parts) {
     /** @param columnPrefix in hexadecimal; null if only triggers notify it */
     record Observer(String name, @Nullable String columnPrefix) {}
+
+    /** @param keys as its writer counted them; -1 before format 3 */
+    record Part(String file, String sha256, long keys) {
+        Range range() {
+            return PartFile.range(file);
+        }
+    }
 
     static final String SUMS = "SHA256SUMS";
 
@@ -38,13 +61,44 @@ record Contents(
             .disable(JsonParser.Feature.AUTO_CLOSE_SOURCE)
             .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
 
-    private static final int FORMAT = 2;
+    private static final int FORMAT = 3;
     private static final String MANIFEST = "manifest.json";
     private static final HexFormat HEX = HexFormat.of();
 
-    /** Checks all but the contents of the other files. */
+    static Contents of(Plan plan, List<KeyGap> gaps, List<Part> parts) {
+        return new Contents(
+                FORMAT,
+                plan.cluster(),
+                plan.job(),
+                plan.timestamp(),
+                parts.stream().mapToLong(Part::keys).sum(),
+                gaps,
+                plan.observers(),
+                parts.stream().sorted(Comparator.comparing(Part::file)).toList());
+    }
+
+    /** Checks all but the contents of the parts, which {@link BackupCheck} does. */
     static Contents read(Archive archive) throws IOException {
         Set<String> files = archive.list();
+        SortedMap<String, String> sums = readSums(archive, files);
+        String expected = sums.remove(MANIFEST);
+        byte[] text = expected == null ? new byte[0] : archive.readAll(MANIFEST);
+        if (!sha256(text).equals(expected)) {
+            throw new DamagedBackupException(archive, MANIFEST, "does not match " + SUMS);
+        }
+        List<Part> listed = sums.entrySet().stream()
+                .filter(sum -> sum.getKey().matches(PartFile.ANY_NAME))
+                .map(sum -> new Part(sum.getKey(), sum.getValue(), -1))
+                .toList();
+        Contents contents = parse(archive, text, listed, files);
+        if (!lines(contents.parts).equals(lines(listed))) {
+            throw new DamagedBackupException(archive, SUMS, "does not match the manifest");
+        }
+        contents.requireOneSnapshot(archive);
+        return contents;
+    }
+
+    private static SortedMap<String, String> readSums(Archive archive, Set<String> files) throws IOException {
         if (!files.contains(SUMS)) {
             throw new IllegalArgumentException(
                     archive + " has no " + SUMS + ": it is not a backup, or one that never finished");
@@ -56,95 +110,156 @@ record Contents(
                 .toList()) {
             String[] fields = line.split(" [ *]", 2);
             if (fields.length < 2 || !fields[0].matches("\\p{XDigit}{64}")) {
-                throw damaged(archive, SUMS);
+                throw new DamagedBackupException(archive, SUMS, "does not match the manifest");
             } else if (!files.contains(fields[1]) || fields[1].contains("/")) {
                 throw new IllegalArgumentException(
                         "the backup is incomplete: " + archive + "/" + fields[1] + " is missing");
             }
-            sums.put(fields[1], fields[0]);
+            sums.put(fields[1], fields[0].toLowerCase(Locale.ROOT));
         }
-        String expected = sums.remove(MANIFEST);
-        byte[] text = expected == null ? new byte[0] : archive.readAll(MANIFEST);
-        if (!sha256(text).equals(expected)) {
-            throw damaged(archive, MANIFEST);
-        }
-        JsonNode manifest = JSON.readTree(text);
-        if (manifest.path("format").asInt() < 1 || manifest.path("format").asInt() > FORMAT) {
-            throw new IllegalArgumentException(archive + " has backup format " + manifest.path("format")
-                    + ", and this version reads up to " + FORMAT);
-        }
-        List<KeyGap> gaps = new ArrayList<>();
-        manifest.path("leftOut")
-                .forEach(gap -> gaps.add(KeyGap.newBuilder()
-                        .setFirst(
-                                HexFormat.fromHexDigitsToLong(gap.path("first").asText()))
-                        .setLast(HexFormat.fromHexDigitsToLong(gap.path("last").asText()))
-                        .setKey(ByteString.fromHex(gap.path("key").asText()))
-                        .build()));
-        List<Observer> observers = new ArrayList<>();
-        for (JsonNode observer : manifest.path("observers")) {
-            observers.add(JSON.treeToValue(observer, Observer.class));
-        }
-        Contents contents = new Contents(
-                manifest.path("timestamp").asLong(), manifest.path("keys").asLong(), gaps, observers, sums);
-        if (contents.parts().size() != manifest.path("parts").asInt()) {
-            throw damaged(archive, SUMS);
-        }
-        return contents;
+        return sums;
     }
 
-    /** The files that hold keys, in order. */
-    List<String> parts() {
-        return sums.keySet().stream()
-                .filter(name -> name.matches(PartFile.ANY_NAME))
-                .toList();
+    /** Before format 3, only SHA256SUMS lists the parts, and only the plan names the cluster. */
+    private static Contents parse(Archive archive, byte[] text, List<Part> listed, Set<String> files)
+            throws IOException {
+        try {
+            JsonNode manifest = JSON.readTree(text);
+            int format = manifest.path("format").asInt();
+            if (format < 1 || format > FORMAT) {
+                throw new IllegalArgumentException(archive + " has backup format " + manifest.path("format")
+                        + ", and this version reads up to " + FORMAT);
+            } else if (manifest.hasNonNull("parent")) {
+                throw new IllegalArgumentException(
+                        archive + " holds only the changes since another backup, which this version can't read");
+            }
+            List<KeyGap> gaps = new ArrayList<>();
+            manifest.path("leftOut")
+                    .forEach(gap -> gaps.add(KeyGap.newBuilder()
+                            .setFirst(hex(gap, "first"))
+                            .setLast(hex(gap, "last"))
+                            .setKey(ByteString.fromHex(gap.path("key").asText()))
+                            .build()));
+            List<Part> parts = format < 3 ? listed : list(manifest.path("files"), Part.class);
+            if (parts.size() != manifest.path("parts").asInt()) {
+                throw new DamagedBackupException(archive, SUMS, "does not match the manifest");
+            }
+            return new Contents(
+                    format,
+                    format == 2 && files.contains(Plan.FILE)
+                            ? Plan.read(archive).cluster()
+                            : hex(manifest, "cluster"),
+                    hex(manifest, "backup"),
+                    manifest.path("timestamp").asLong(),
+                    manifest.path("keys").asLong(),
+                    gaps,
+                    list(manifest.path("observers"), Observer.class),
+                    parts);
+        } catch (JsonProcessingException e) {
+            throw new DamagedBackupException(archive, MANIFEST, "is not a manifest");
+        }
     }
 
-    void write(Archive archive) throws IOException {
+    private static long hex(JsonNode node, String field) {
+        return HexFormat.fromHexDigitsToLong(node.path(field).asText());
+    }
+
+    private static <T> List<T> list(JsonNode array, Class<T> type) throws JsonProcessingException {
+        List<T> items = new ArrayList<>();
+        for (JsonNode item : array) {
+            items.add(JSON.treeToValue(item, type));
+        }
+        return items;
+    }
+
+    private void requireOneSnapshot(Archive archive) {
+        if (format == 1) {
+            return;
+        }
+        long next = 0;
+        for (Part part : parts) {
+            if (!part.file.startsWith(PartFile.stem(new Range(next, part.range().last()), timestamp) + ".")) {
+                throw new DamagedBackupException(archive, part.file, "is of another backup, or follows a hole");
+            }
+            next = part.range().last() + 1;
+        }
+        if (parts.isEmpty() || next != 0) {
+            throw new DamagedBackupException(archive, MANIFEST, "lacks the last hash range");
+        }
+    }
+
+    /** The order to read that part, with all that the reader is to compare it with. */
+    Errand.Read.Builder reading(Part part) {
+        Errand.Read.Builder read = Errand.Read.newBuilder().setFile(part.file).setSha256(part.sha256);
+        return format < 3 ? read : read.setLabel(PartFile.label(cluster, backup, timestamp, part.range()));
+    }
+
+    /**
+     * Finishes the backup. Two directors may get here, each with files of its own. The first manifest stands, and
+     * either of them completes it, so a finished backup never changes.
+     *
+     * @return the contents that stand
+     */
+    Contents seal(Archive archive) throws IOException {
+        byte[] text = manifest();
+        Contents first = this;
+        if (!archive.claim(MANIFEST, text)) {
+            text = archive.readAll(MANIFEST);
+            first = parse(archive, text, List.of(), Set.of());
+            if (first.backup != backup) {
+                throw new IllegalArgumentException(archive + " is not empty: it has another backup's manifest");
+            }
+        }
+        byte[] sums = (lines(first.parts) + sha256(text) + "  " + MANIFEST + "\n").getBytes(ISO_8859_1);
+        archive.claim(SUMS, sums);
+        archive.finish();
+        return first;
+    }
+
+    private byte[] manifest() throws JsonProcessingException {
         ObjectNode manifest = JSON.createObjectNode()
-                .put("format", FORMAT)
+                .put("format", format)
+                .put("cluster", HEX.toHexDigits(cluster))
+                .put("backup", HEX.toHexDigits(backup))
                 .put("timestamp", timestamp)
                 .put("keys", keys)
-                .put("parts", parts().size());
+                .put("parts", parts.size());
         manifest.putPOJO("observers", observers);
         ArrayNode leftOut = manifest.putArray("leftOut");
         gaps.forEach(gap -> leftOut.addObject()
                 .put("first", HEX.toHexDigits(gap.getFirst()))
                 .put("last", HEX.toHexDigits(gap.getLast()))
                 .put("key", HEX.formatHex(gap.getKey().toByteArray())));
-        byte[] text = JSON.writeValueAsBytes(manifest);
-        archive.write(MANIFEST, out -> out.write(text));
-        archive.write(SUMS, out -> out.write((lines() + sha256(text) + "  " + MANIFEST + "\n").getBytes(ISO_8859_1)));
-        archive.finish();
+        manifest.putPOJO("files", parts);
+        return JSON.writeValueAsBytes(manifest);
+    }
+
+    /** Makes this backup the outcome of an errand. */
+    void report(Tally tally) {
+        tally.update(
+                state -> state.setTimestamp(timestamp).setKeys(keys).clearGaps().addAllGaps(gaps));
     }
 
     /** Tells this backup from any other, for people too. */
     String identity() {
         return "%d keys as of timestamp %d, checksum %.16s"
-                .formatted(keys, timestamp, sha256(lines().getBytes(ISO_8859_1)));
+                .formatted(keys, timestamp, sha256(lines(parts).getBytes(ISO_8859_1)));
     }
 
     /** As {@code sha256sum} prints them. */
-    private String lines() {
-        StringBuilder lines = new StringBuilder();
-        sums.forEach((name, sum) -> lines.append(sum).append("  ").append(name).append('\n'));
-        return lines.toString();
-    }
-
-    static IllegalArgumentException damaged(Archive archive, String name) {
-        return new IllegalArgumentException("the backup is damaged: " + archive + "/" + name + " does not match "
-                + (name.equals(SUMS) ? "the manifest" : SUMS));
+    private static String lines(List<Part> parts) {
+        return parts.stream().map(part -> part.sha256 + "  " + part.file + "\n").collect(Collectors.joining());
     }
 
     static String sha256(byte[] bytes) {
-        return HEX.formatHex(newDigest().digest(bytes));
+        return HEX.formatHex(digest("SHA-256").digest(bytes));
     }
 
-    static MessageDigest newDigest() {
+    static MessageDigest digest(String algorithm) {
         try {
-            return MessageDigest.getInstance("SHA-256");
+            return MessageDigest.getInstance(algorithm);
         } catch (NoSuchAlgorithmException e) {
-            throw new AssertionError("every JDK has SHA-256", e);
+            throw new AssertionError("every JDK has " + algorithm, e);
         }
     }
 }

@@ -13,14 +13,25 @@ final class Errands {
         Archive archive = Archive.at(errand.getUrl());
         switch (errand.getKindCase()) {
             case BACKUP -> new BackupJob(store, archive, crew, errand, tally).run();
-            case RESTORE -> new RestoreJob(store, archive, crew, errand, tally).run();
+            case RESTORE -> {
+                if (errand.getRestore().getOnlyCheck()) {
+                    BackupCheck.run(archive, crew, errand, tally);
+                } else {
+                    new RestoreJob(store, archive, crew, errand, tally).run();
+                }
+            }
             case SAVE -> {
                 requirePart(errand.getSave().getFile());
-                new PartCopier(store, archive, tally).save(errand.getSave(), errand.getSkipUnavailable());
+                errand.getSave().getEarlierList().forEach(Errands::requirePart);
+                new PartSaver(store, archive, errand, tally).save();
             }
             case READ -> {
                 requirePart(errand.getRead().getFile());
-                new PartCopier(store, archive, tally).read(errand.getRead());
+                if (errand.getRead().getLoadCount() > 0) {
+                    new PartLoader(store, errand.getRead(), tally).load(archive);
+                } else {
+                    PartReader.check(archive, errand.getRead(), tally);
+                }
             }
             case KIND_NOT_SET -> throw new IllegalArgumentException("this node does not know that errand");
         }

@@ -1,56 +1,81 @@
 package io.lhstore.backup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.databind.MappingIterator;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.WireFormat;
-import io.lhstore.client.driver.ValueCodec;
-import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.KeyGap;
+import io.lhstore.protocol.wire.PartLabel;
 import io.lhstore.protocol.wire.Response;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
-import java.util.zip.GZIPInputStream;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The names and contents of the files that hold keys. In format 2 a file is one {@code Response} message, streamed:
- * the entries of one hash range, a {@code value} for the notice of each pending notification, and its gaps. In format 1 it is gzipped JSON Lines.
+ * The names and the writing of the files that hold keys. A file is a stream of protobuf fields, in the order of the
+ * numbers below. Format 2 lacks the label, the count and the CRC, and format 1 is gzipped JSON Lines.
  */
 final class PartFile {
-    static final String ANY_NAME =
-            "part-\\d+\\.jsonl\\.gz|\\p{XDigit}{16}-\\p{XDigit}{16}\\.\\d+\\.\\p{XDigit}+\\.keys";
+    static final int LABEL = 1;
+    static final int ENTRY = 9;
+    static final int NOTICE = 6;
+    static final int GAP = 41;
+    static final int COUNT = 2;
 
-    private static final int BUFFER_BYTES = 256 << 10;
+    /** The CRC-32C of every byte before its own four. It shows damage to a file whose SHA-256 was never recorded. */
+    static final int CRC = 3;
 
+    static final int BUFFER_BYTES = 256 << 10;
+
+    private static final String STEM = "\\p{XDigit}{16}-\\p{XDigit}{16}\\.\\d+";
+    static final String ANY_NAME = "part-\\d+\\.jsonl\\.gz|" + STEM + "\\.\\p{XDigit}+\\.keys";
+    private static final Pattern NAME = Pattern.compile(STEM + "\\.(\\p{XDigit}{16})\\p{XDigit}{8}\\.keys");
+
+    private final CRC32C crc = new CRC32C();
     private final CodedOutputStream out;
+    private final boolean labelled;
+    private long keys;
 
-    PartFile(OutputStream out) {
-        this.out = CodedOutputStream.newInstance(out, BUFFER_BYTES);
+    /** @param label null for format 2 */
+    PartFile(OutputStream file, @Nullable PartLabel label) throws IOException {
+        out = CodedOutputStream.newInstance(new CheckedOutputStream(file, crc), BUFFER_BYTES);
+        labelled = label != null;
+        if (label != null) {
+            out.writeMessage(LABEL, label);
+        }
+    }
+
+    static PartLabel label(long cluster, long backup, long timestamp, Range range) {
+        return PartLabel.newBuilder()
+                .setCluster(cluster)
+                .setBackup(backup)
+                .setTimestamp(timestamp)
+                .setFirst(range.first())
+                .setLast(range.last())
+                .build();
     }
 
     /** Each attempt has a name of its own, so a node that was given up on can't replace what another has written. */
-    static String name(Range range, long timestamp, int attempt) {
-        return stem(range, timestamp) + ".%08x.keys".formatted(attempt);
+    static String name(PartLabel label, int attempt) {
+        return stem(new Range(label.getFirst(), label.getLast()), label.getTimestamp())
+                + ".%016x%08x.keys".formatted(label.getBackup(), attempt);
     }
 
     static String stem(Range range, long timestamp) {
-        return "%016x-%016x.%d".formatted(range.first(), range.last(), timestamp);
+        return "%016x-%016x.".formatted(range.first(), range.last()) + timestamp;
     }
 
-    /** What all attempts at that part share. */
-    static String stem(String name) {
-        return name.replaceFirst("\\.\\p{XDigit}+\\.keys$", "");
+    /** The id of the backup, if it is the name of a part in format 3. */
+    static OptionalLong backup(String name) {
+        Matcher match = NAME.matcher(name);
+        return match.matches() ? OptionalLong.of(HexFormat.fromHexDigitsToLong(match.group(1))) : OptionalLong.empty();
     }
 
     static Range range(String name) {
@@ -59,64 +84,34 @@ final class PartFile {
                 : new Range(HexFormat.fromHexDigitsToLong(name, 0, 16), HexFormat.fromHexDigitsToLong(name, 17, 33));
     }
 
+    static boolean isFormat1(String name) {
+        return name.endsWith(".jsonl.gz");
+    }
+
+    /** What progress counts. */
+    static long bytesOf(Response.Entry entry) {
+        return entry.getKey().size() + (long) entry.getValue().size();
+    }
+
     void write(Response.Entry entry) throws IOException {
-        out.writeMessage(Response.ENTRIES_FIELD_NUMBER, entry);
+        out.writeMessage(ENTRY, entry);
+        keys++;
     }
 
     void writeNotice(ByteString notice) throws IOException {
-        out.writeBytes(Response.VALUE_FIELD_NUMBER, notice);
+        out.writeBytes(NOTICE, notice);
     }
 
     void finish(List<KeyGap> gaps) throws IOException {
         for (KeyGap gap : gaps) {
-            out.writeMessage(Response.GAPS_FIELD_NUMBER, gap);
+            out.writeMessage(GAP, gap);
+        }
+        if (labelled) {
+            out.writeUInt64(COUNT, keys);
+            out.writeTag(CRC, WireFormat.WIRETYPE_FIXED32);
+            out.flush();
+            out.writeFixed32NoTag((int) crc.getValue());
         }
         out.flush();
-    }
-
-    /** The entries come in key order, with values as nodes store them. */
-    static void read(
-            String name,
-            InputStream file,
-            Consumer<Response.Entry> entries,
-            Consumer<ByteString> notices,
-            Consumer<KeyGap> gaps)
-            throws IOException {
-        if (isFormat1(name)) {
-            readLines(file, entries);
-            return;
-        }
-        CodedInputStream in = CodedInputStream.newInstance(file, BUFFER_BYTES);
-        for (int tag; (tag = in.readTag()) != 0; in.resetSizeCounter()) {
-            if (WireFormat.getTagFieldNumber(tag) == Response.ENTRIES_FIELD_NUMBER) {
-                entries.accept(in.readMessage(Response.Entry.parser(), ExtensionRegistryLite.getEmptyRegistry()));
-            } else if (WireFormat.getTagFieldNumber(tag) == Response.VALUE_FIELD_NUMBER) {
-                notices.accept(in.readBytes());
-            } else {
-                gaps.accept(in.readMessage(KeyGap.parser(), ExtensionRegistryLite.getEmptyRegistry()));
-            }
-        }
-    }
-
-    private static boolean isFormat1(String name) {
-        return name.endsWith(".jsonl.gz");
-    }
-
-    private static void readLines(InputStream file, Consumer<Response.Entry> entries) throws IOException {
-        try (MappingIterator<Map<String, String>> lines =
-                Contents.JSON.readerForMapOf(String.class).readValues(new GZIPInputStream(file, BUFFER_BYTES))) {
-            while (lines.hasNextValue()) {
-                Map<String, String> line = lines.nextValue();
-                entries.accept(Response.Entry.newBuilder()
-                        .setKey(Keys.encode(field(line, "row"), field(line, "column")))
-                        .setValue(ValueCodec.pack(ByteString.copyFrom(field(line, "value"))))
-                        .build());
-            }
-        }
-    }
-
-    private static byte[] field(Map<String, String> line, String name) {
-        String text = line.get(name);
-        return text != null ? text.getBytes(UTF_8) : Base64.getDecoder().decode(line.getOrDefault(name + "Base64", ""));
     }
 }

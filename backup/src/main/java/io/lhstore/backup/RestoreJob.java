@@ -11,7 +11,6 @@ import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -24,7 +23,7 @@ final class RestoreJob {
     private final Errand job;
     private final Tally tally;
     private final Contents contents;
-    private final List<String> files;
+    private final List<Contents.Part> files;
 
     RestoreJob(Store store, Archive archive, Crew crew, Errand job, Tally tally) throws IOException {
         this.store = store;
@@ -37,9 +36,7 @@ final class RestoreJob {
 
     void run() throws IOException {
         tally.update(state -> state.setTimestamp(contents.timestamp()));
-        if (job.getRestore().getOnlyCheck()) {
-            check(partsBesides(new BitSet()));
-        } else if (!contents.gaps().isEmpty() && !job.getSkipUnavailable()) {
+        if (!contents.gaps().isEmpty() && !job.getSkipUnavailable()) {
             throw new IllegalArgumentException("the backup is partial, since it was taken with --skip-unavailable:"
                     + " --check lists what it lacks, and --skip-unavailable restores the rest");
         } else if (job.getRestore().getRangesCount() > 0) {
@@ -80,15 +77,14 @@ final class RestoreJob {
         List<Integer> parts = partsBesides(new BitSet()).stream()
                 .filter(part -> ranges.stream()
                         .anyMatch(range ->
-                                PartFile.range(files.get(part)).overlaps(new Range(range.getFirst(), range.getLast()))))
+                                files.get(part).range().overlaps(new Range(range.getFirst(), range.getLast()))))
                 .toList();
         check(parts);
         load(parts, ranges, contents.timestamp(), _ -> {});
     }
 
     private void check(List<Integer> parts) throws IOException {
-        tally.update(state -> state.setChecking(true));
-        read(parts, Errand.Read.getDefaultInstance(), _ -> {});
+        BackupCheck.run(contents, parts.stream().map(files::get).toList(), crew, job, tally);
     }
 
     private void load(
@@ -115,12 +111,8 @@ final class RestoreJob {
         List<Dispatcher.Part> errands = parts.stream()
                 .map(files::get)
                 .map(file -> new Dispatcher.Part(
-                        PartFile.range(file).first(),
-                        () -> Errand.newBuilder()
-                                .setRead(how.toBuilder()
-                                        .setFile(file)
-                                        .setSha256(Objects.requireNonNull(
-                                                contents.sums().get(file))))))
+                        file.range().first(),
+                        () -> Errand.newBuilder().setRead(contents.reading(file).mergeFrom(how))))
                 .toList();
         new Dispatcher(crew, job, tally, errands).run(beat);
     }

@@ -106,6 +106,22 @@ final class S3Archive implements Archive {
         }
     }
 
+    @Override
+    public boolean claim(String name, byte[] content) throws IOException {
+        return ask(() -> {
+            try {
+                s3.putObject(
+                        put -> put.bucket(bucket).key(prefix + name).ifNoneMatch("*"), RequestBody.fromBytes(content));
+                return true;
+            } catch (S3Exception e) {
+                if (e.statusCode() == 412) {
+                    return false;
+                }
+                throw e;
+            }
+        });
+    }
+
     /** Of a server's refusal only the code is passed on, since its text may quote a key. */
     private <T> T ask(Supplier<T> request) throws IOException {
         try {

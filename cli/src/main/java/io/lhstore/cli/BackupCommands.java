@@ -1,22 +1,19 @@
 package io.lhstore.cli;
 
 import io.lhstore.backup.LocalBackups;
-import io.lhstore.bench.ClusterOptions;
-import io.lhstore.cli.bulk.Progress;
-import io.lhstore.cli.bulk.UnfinishedException;
+import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.Store;
-import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Backups;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
-/** {@code backup} and {@code restore}. They report on standard error. */
+/** {@code backup}, and what any command makes of the place of one. */
 final class BackupCommands {
+    /** Such as s3:/bucket, s3//bucket or s3:bucket. A folder may well have a time of day in its name. */
+    private static final String LIKE_A_URL = "(?is)[^/]*:/.*|\\s*(s3|file)([:;]|//).*";
+
     private BackupCommands() {}
 
     /** The nodes work on a URL, and this process on a plain folder. */
@@ -25,6 +22,10 @@ final class BackupCommands {
     }
 
     static String urlOf(String place) {
+        if (!isUrl(place) && place.matches(LIKE_A_URL)) {
+            throw new BadInputException("'" + place + "' looks like a mistyped URL: write s3://BUCKET/PATH or"
+                    + " file:///PATH, or put ./ before a folder of that name");
+        }
         return isUrl(place)
                 ? place
                 : "file://" + Path.of(place).toAbsolutePath().normalize();
@@ -34,50 +35,11 @@ final class BackupCommands {
         return place.matches("(?s)[a-zA-Z][a-zA-Z0-9]*://.*");
     }
 
-    private abstract static class Copy implements Callable<Integer> {
-        @Parameters(
-                paramLabel = "PLACE",
-                description =
-                        "s3://BUCKET/PATH or file:///PATH, which all nodes work on at once; or a folder of this machine.")
-        String place = "";
-
-        @Option(names = "--resume", description = "Finish what was interrupted.")
-        boolean resume;
-
-        private boolean begun;
-
-        abstract Store connect();
-
-        abstract Backups.Progress run(Backups backups, String url);
-
-        abstract String verb();
-
-        @Override
-        public Integer call() {
-            Progress checked = new Progress(System.err, "checked");
-            Progress copied = new Progress(System.err, verb());
-            try (Store store = connect()) {
-                Backups backups = backupsAt(place, store).resuming(resume).reporting(now -> {
-                    begun |= !now.checking() && now.parts() > 0;
-                    if (now.parts() > 0) {
-                        (now.checking() ? checked : copied).set(now);
-                    }
-                });
-                Backups.Progress end = run(backups, urlOf(place));
-                System.err.println(copied.end(end) + ", as of timestamp " + end.timestamp());
-                ScanOptions.report(end.gaps());
-                return Exit.DONE;
-            } catch (UnavailableException | UncheckedIOException e) {
-                throw begun ? new UnfinishedException("to finish, run it again with --resume", e) : e;
-            }
-        }
-    }
-
     @Command(
             name = "backup",
             description = "Copy every key at one snapshot to a new or empty place, with checksums, while writes go on.",
             footer = {"  lhstore backup s3://backups/$(date +%%F)", "  lhstore backup /backups/monday"})
-    static final class Save extends Copy {
+    static final class Save extends CopyCommand {
         @Option(names = "--skip-unavailable", description = "Go on without buckets that have no quorum, and list them.")
         boolean skipUnavailable;
 
@@ -98,40 +60,6 @@ final class BackupCommands {
         @Override
         String verb() {
             return "backed up";
-        }
-    }
-
-    @Command(
-            name = "restore",
-            description = "Check a backup, and load it into an empty cluster of any size.",
-            footer = {"  lhstore restore s3://backups/monday", "  lhstore restore /backups/monday --check"})
-    static final class Restore extends Copy {
-        @Option(
-                names = "--check",
-                description = "Only check the backup. For a folder of this machine, it needs no cluster.")
-        boolean onlyCheck;
-
-        @Option(names = "--skip-unavailable", description = "Take a backup that was made without some buckets.")
-        boolean skipUnavailable;
-
-        @Mixin
-        final ClusterOptions cluster = new ClusterOptions();
-
-        @Override
-        Store connect() {
-            return cluster.connect();
-        }
-
-        @Override
-        Backups.Progress run(Backups backups, String url) {
-            return onlyCheck
-                    ? backups.check(url)
-                    : backups.skippingUnavailable(skipUnavailable).restore(url);
-        }
-
-        @Override
-        String verb() {
-            return onlyCheck ? "the backup is whole:" : "restored";
         }
     }
 }

@@ -56,7 +56,7 @@ public final class Main {
             BulkCommands.Import.class,
             HoldCommands.class,
             BackupCommands.Save.class,
-            BackupCommands.Restore.class,
+            RestoreCommand.class,
             CertsCommand.class,
             BenchCommand.class,
             ChaosCommand.class,

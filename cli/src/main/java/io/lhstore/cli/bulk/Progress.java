@@ -32,10 +32,10 @@ public final class Progress {
         report(", %,d of %,d parts".formatted(now.partsDone(), now.parts()));
     }
 
-    public Progress end(Backups.Progress end) {
+    public String end(String outcome, Backups.Progress end) {
         keys = end.keys();
         bytes = end.bytes();
-        return this;
+        return describe(outcome);
     }
 
     private void report(String more) {
@@ -52,8 +52,12 @@ public final class Progress {
 
     @Override
     public String toString() {
+        return describe(verb);
+    }
+
+    private String describe(String lead) {
         return "%s %,d %s (%,.1f MiB) in %.1f s"
                 .formatted(
-                        verb, keys, keys == 1 ? "key" : "keys", bytes / 1048576.0, (System.nanoTime() - started) / 1e9);
+                        lead, keys, keys == 1 ? "key" : "keys", bytes / 1048576.0, (System.nanoTime() - started) / 1e9);
     }
 }

@@ -1,0 +1,14 @@
+package io.lhstore.backup;
+
+/** A backup is not what its writer left. No other node and no second try would find otherwise. */
+final class DamagedBackupException extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    DamagedBackupException(Archive archive, String file, String flaw) {
+        this(archive + "/" + file + " " + flaw);
+    }
+
+    DamagedBackupException(String flaw) {
+        super("the backup is damaged: " + flaw);
+    }
+}

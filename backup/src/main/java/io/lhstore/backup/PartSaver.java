@@ -1,0 +1,110 @@
+package io.lhstore.backup;
+
+import io.lhstore.client.Gap;
+import io.lhstore.client.Gaps;
+import io.lhstore.client.Observers;
+import io.lhstore.client.Scan;
+import io.lhstore.client.Snapshot;
+import io.lhstore.client.Store;
+import io.lhstore.client.UnavailableException;
+import io.lhstore.client.driver.Pager;
+import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.Errand;
+import io.lhstore.protocol.wire.ErrandState;
+import io.lhstore.protocol.wire.KeyGap;
+import io.lhstore.protocol.wire.Response;
+import java.io.IOException;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+
+/** Copies one hash range from the cluster to a file. Values pass as they are stored, without being unpacked. */
+final class PartSaver {
+    private final Store store;
+    private final Archive archive;
+    private final Errand.Save save;
+    private final boolean skipUnavailable;
+    private final Tally tally;
+
+    PartSaver(Store store, Archive archive, Errand errand, Tally tally) {
+        this.store = store;
+        this.archive = archive;
+        this.save = errand.getSave();
+        this.skipUnavailable = errand.getSkipUnavailable();
+        this.tally = tally;
+    }
+
+    void save() throws IOException {
+        for (String file : save.getEarlierList()) {
+            if (serves(file)) {
+                return;
+            }
+            tally.update(ErrandState.Builder::clear);
+        }
+        write();
+    }
+
+    /** A file with gaps serves only a backup that may have them. */
+    private boolean serves(String file) throws IOException {
+        try {
+            PartReader.check(
+                    archive,
+                    Errand.Read.newBuilder()
+                            .setFile(file)
+                            .setLabel(save.getLabel())
+                            .build(),
+                    tally);
+            return skipUnavailable || tally.state().getGapsCount() == 0;
+        } catch (DamagedBackupException e) {
+            return false;
+        }
+    }
+
+    private void write() throws IOException {
+        Gaps gaps = new Gaps();
+        Scan scan = Scan.all().positions(save.getFirst(), save.getLast());
+        Pager pages =
+                store.admin().copying().pages(save.getTimestamp(), skipUnavailable ? scan.skipUnavailable(gaps) : scan);
+        MessageDigest digest = Contents.digest("SHA-256");
+        archive.write(save.getFile(), out -> {
+            PartFile file = new PartFile(new DigestOutputStream(out, digest), save.hasLabel() ? save.getLabel() : null);
+            for (List<Response.Entry> entries; (entries = pages.next()) != null; ) {
+                long bytes = 0;
+                for (Response.Entry entry : entries) {
+                    file.write(entry);
+                    bytes += PartFile.bytesOf(entry);
+                }
+                tally.add(entries.size(), bytes);
+            }
+            boolean noticed = !save.getObserved() || saveNotices(file);
+            List<KeyGap> leftOut = (noticed ? gaps.list() : List.of(new Gap(save.getFirst(), save.getLast(), null)))
+                    .stream().map(Gap::encoded).toList();
+            file.finish(leftOut);
+            tally.update(state -> state.addAllGaps(leftOut));
+        });
+        tally.update(
+                state -> state.setFile(save.getFile()).setSha256(HexFormat.of().formatHex(digest.digest())));
+    }
+
+    /** Returns false if some were skipped, which makes the whole part a gap. */
+    private boolean saveNotices(PartFile file) throws IOException {
+        try (Snapshot snapshot = store.snapshotAt(save.getTimestamp())) {
+            Iterator<Observers.Notification> pending = store.observers()
+                    .pending(snapshot, new Range(save.getFirst(), save.getLast()))
+                    .iterator();
+            while (pending.hasNext()) {
+                Observers.Notification next = pending.next();
+                file.writeNotice(Notices.notice(next.observer(), next.key().encoded()));
+            }
+            return true;
+        } catch (UnavailableException e) {
+            if (skipUnavailable) {
+                return false;
+            }
+            throw e;
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package io.lhstore.backup;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * The file with which a backup claims its place.
+ *
+ * @param job the id of the errand that began it, and so of the backup
+ * @param buckets the parts are the buckets of a file of that size, whatever splits later
+ */
+record Plan(long job, long cluster, long timestamp, int buckets, List<Contents.Observer> observers) {
+    static final String FILE = "plan.json";
+
+    static Plan read(Archive archive) throws IOException {
+        try {
+            return Contents.JSON.readValue(archive.readAll(FILE), Plan.class);
+        } catch (JsonProcessingException e) {
+            throw new DamagedBackupException(archive, FILE, "is not a backup's plan");
+        }
+    }
+}

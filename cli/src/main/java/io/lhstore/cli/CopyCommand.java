@@ -1,0 +1,60 @@
+package io.lhstore.cli;
+
+import io.lhstore.cli.bulk.Progress;
+import io.lhstore.cli.bulk.UnfinishedException;
+import io.lhstore.client.Store;
+import io.lhstore.client.UnavailableException;
+import io.lhstore.client.admin.Backups;
+import java.io.UncheckedIOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** What {@code backup} and {@code restore} share. They report on standard error. */
+abstract class CopyCommand implements Callable<Integer> {
+    @Parameters(
+            paramLabel = "PLACE",
+            description =
+                    "s3://BUCKET/PATH or file:///PATH, which all nodes work on at once; or a folder of this machine.")
+    String place = "";
+
+    @Option(names = "--resume", description = "Finish what was interrupted.")
+    boolean resume;
+
+    private boolean begun;
+
+    abstract Store connect();
+
+    abstract Backups.Progress run(Backups backups, String url);
+
+    /** What stands before the number of keys while they are copied. */
+    abstract String verb();
+
+    /** And in the last line. */
+    String outcome(boolean whole) {
+        return whole ? verb() : "the backup is partial: " + verb();
+    }
+
+    @Override
+    public Integer call() {
+        String url = BackupCommands.urlOf(place);
+        Progress checked = new Progress(System.err, "checked");
+        Progress copied = new Progress(System.err, verb());
+        try (Store store = connect()) {
+            Backups backups = BackupCommands.backupsAt(place, store)
+                    .resuming(resume)
+                    .reporting(now -> {
+                        begun |= !now.checking() && now.parts() > 0;
+                        if (now.parts() > 0) {
+                            (now.checking() ? checked : copied).set(now);
+                        }
+                    });
+            Backups.Progress end = run(backups, url);
+            System.err.println(copied.end(outcome(end.gaps().isEmpty()), end) + ", as of timestamp " + end.timestamp());
+            ScanOptions.report(end.gaps());
+            return Exit.DONE;
+        } catch (UnavailableException | UncheckedIOException e) {
+            throw begun ? new UnfinishedException("to finish, run it again with --resume", e) : e;
+        }
+    }
+}
