@@ -38,6 +38,12 @@ final class CertsCommand implements Runnable {
         if (days < 1) {
             throw new BadInputException("--days must be at least 1");
         }
+        for (String host : hosts) {
+            if (!host.matches("(\\*\\.)?[\\w.-]+|[0-9A-Fa-f]*(:[0-9A-Fa-f.]*){2,}")) {
+                throw new BadInputException(
+                        "'" + host + "' is not a host: give --hosts names or addresses, without ports");
+            }
+        }
         Certificates.create(folder, hosts, Duration.ofDays(days)).forEach(made -> System.out.println("made " + made));
     }
 }

@@ -2,7 +2,6 @@ package io.lhstore.cli;
 
 import io.lhstore.bench.ClusterOptions;
 import io.lhstore.client.admin.Admin;
-import io.lhstore.server.Sizes;
 import java.time.Duration;
 import picocli.CommandLine.Option;
 
@@ -17,7 +16,7 @@ final class FileOptions {
     @Option(
             names = "--bucket-size",
             paramLabel = "SIZE",
-            converter = Sizes.class,
+            converter = BucketSizes.class,
             description = "The file splits as its buckets near this size. Default: 256MiB.")
     long bucketBytes = 256L << 20;
 

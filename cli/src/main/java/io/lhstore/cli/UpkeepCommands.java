@@ -4,7 +4,6 @@ import io.lhstore.bench.ClusterOptions;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.admin.Admin;
 import io.lhstore.client.admin.Configuration;
-import io.lhstore.server.Sizes;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -140,7 +139,7 @@ final class UpkeepCommands {
         @Option(
                 names = "--bucket-size",
                 paramLabel = "SIZE",
-                converter = Sizes.class,
+                converter = BucketSizes.class,
                 description = "The file splits as its buckets near this size. Buckets never merge.")
         @Nullable
         Long bucketBytes;

@@ -47,6 +47,8 @@ class UsageTest {
             cluster up --dir d --set a=1  | unknown setting
             cluster up --dir d --set tick-millis=1s | tick-millis takes a whole number
             init --bucket-size big        | not a size
+            configure --bucket-size 256   | needs a unit
+            certs --hosts db1:7400        | not a host
             """)
     void aMistakeGetsOneLineAndExitCode2(String arguments, String cause) {
         cli.run(arguments.split(" ")).fails(2, cause);

@@ -1,0 +1,16 @@
+package io.lhstore.cli;
+
+import io.lhstore.server.Sizes;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/** Reads a bucket size. Buckets never merge, so 256 for 256MiB would be a mistake that can't be undone. */
+final class BucketSizes implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) {
+        if (text.matches("\\d{1,4}")) {
+            throw new TypeConversionException("'" + text + "' needs a unit: give a positive size such as 256MiB");
+        }
+        return new Sizes().convert(text);
+    }
+}
