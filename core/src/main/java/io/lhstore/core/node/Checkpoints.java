@@ -28,6 +28,7 @@ final class Checkpoints {
     private final Environment environment;
     private final Replicas replicas;
     private final Membership membership;
+    private final Starts starts;
     private final long everyBytes;
     private long logBytesAtLast;
     private boolean saving;
@@ -36,7 +37,8 @@ final class Checkpoints {
     private long replayedBytes;
     private long bytesAtLastTrim;
 
-    Checkpoints(Context context, Environment environment, Replicas replicas, Membership membership) {
+    Checkpoints(Context context, Environment environment, Replicas replicas, Membership membership, Starts starts) {
+        this.starts = starts;
         this.context = context;
         this.environment = environment;
         this.replicas = replicas;
@@ -50,6 +52,7 @@ final class Checkpoints {
         long rowsSequence = environment.rows().sequence();
         membership.ownership.restore(checkpoint.getOwner());
         context.setLineage(checkpoint.getLineage());
+        checkpoint.getStartsList().forEach(starts::restore);
         follow(checkpoint.getTable());
         context.raiseSafePoint(checkpoint.getSafePoint());
         checkpoint.getReplicasList().forEach(replicas::restore);
@@ -84,6 +87,7 @@ final class Checkpoints {
                 .setTable(context.layout.whole())
                 .setSafePoint(context.safePoint())
                 .setLineage(context.lineage())
+                .addAllStarts(starts.all())
                 .setOwner(membership.ownership.owner());
         List<Encoding> saved = replicas.save();
         long sequence = context.log.sync();
@@ -129,6 +133,8 @@ final class Checkpoints {
                 follow(record.getTable());
             } else if (record.hasOwner()) {
                 membership.ownership.restore(record.getOwner());
+            } else if (record.hasStart()) {
+                starts.restore(record.getStart());
             } else if (record.hasLineage()) {
                 context.setLineage(record.getLineage());
             } else if (record.hasSafePoint()) {

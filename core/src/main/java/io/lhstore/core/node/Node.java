@@ -48,6 +48,7 @@ public final class Node {
     private final Membership membership;
     private final Compatibility compatibility;
     private final Succession succession;
+    private final Starts starts;
     private final Reporter reporter;
     private final Checkpoints checkpoints;
     private final Upkeep upkeep;
@@ -75,8 +76,9 @@ public final class Node {
         router = new Router(context, replicas, directory, admission);
         membership = new Membership(self, seeds, context, replicas);
         succession = new Succession(context, membership, environment.network());
+        starts = new Starts(context, environment.network());
         reporter = new Reporter(context, replicas, membership, directory, router);
-        checkpoints = new Checkpoints(context, environment, replicas, membership);
+        checkpoints = new Checkpoints(context, environment, replicas, membership, starts);
         upkeep = new Upkeep(context, replicas, environment.log());
         lockMemory = new LockMemory(context, replicas);
         activities = new Activities(context, replicas);
@@ -99,6 +101,9 @@ public final class Node {
         boolean ours = membership.isMember() && frame.getCluster() == context.generation();
         int from = frame.getFrom();
         if (ours && membership.turnsAway(frame)) {
+            return;
+        }
+        if (ours && from != 0 && from != context.self() ? !starts.admits(connection, frame) : starts.isOvertaken()) {
             return;
         }
         if (ours && from != 0 && from != context.self()) {
@@ -141,6 +146,7 @@ public final class Node {
     /** Call every {@link Setting#TICK_MILLIS}. */
     public void tick(long monotonicMillis, long wallMillis) {
         context.clock.tick(monotonicMillis, wallMillis);
+        starts.tick();
         membership.tick();
         if (membership.isMember()) {
             replicas.tick();
@@ -200,7 +206,7 @@ public final class Node {
 
     private Frame.Builder sign(Frame.Builder frame) {
         return compatibility
-                .sign(succession.sign(frame))
+                .sign(succession.sign(starts.sign(frame)))
                 .setFrom(context.self())
                 .setBuckets(context.layout.buckets())
                 .setTableVersion(context.layout.version())

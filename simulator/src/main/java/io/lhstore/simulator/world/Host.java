@@ -1,5 +1,6 @@
 package io.lhstore.simulator.world;
 
+import io.lhstore.core.node.RestartException;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Environment;
 import io.lhstore.core.io.Network;
@@ -47,6 +48,7 @@ public final class Host implements Wires.Endpoint {
     private Consumer<RowChange> rowWitness = change -> {};
     private boolean damageExpected;
     private boolean wanted;
+    private boolean twinned;
     private boolean destroyed;
     /** Only the process has ended, so the machine refuses what is sent to it. */
     private boolean refusing;
@@ -156,6 +158,11 @@ public final class Host implements Wires.Endpoint {
     /** From the next start on, the node is of a release that supports this level. */
     public void install(int featureLevel) {
         self = self.toBuilder().setFeatureLevel(featureLevel).build();
+    }
+
+    /** Another machine runs with this one's address, so the node may stop for that. */
+    public void expectTwin() {
+        twinned = true;
     }
 
     public boolean isDestroyed() {
@@ -271,7 +278,15 @@ public final class Host implements Wires.Endpoint {
     private void exitIfRemoved(Runnable input) {
         try {
             input.run();
+        } catch (RestartException e) {
+            world.note(name(), "starts with too low a number");
+            stopAndRestart();
         } catch (MisconfiguredException e) {
+            if (twinned && String.valueOf(e.getMessage()).contains("another process is running")) {
+                world.note(name(), "twins that stopped");
+                destroy();
+                return;
+            }
             if (!String.valueOf(e.getMessage()).contains("was removed from its cluster")) {
                 throw e;
             }

@@ -1,0 +1,185 @@
+package io.lhstore.core.node;
+
+import io.lhstore.core.io.Network;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.LogEntry;
+import io.lhstore.protocol.wire.LogRecord;
+import io.lhstore.protocol.wire.PeerMessage;
+import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.protocol.wire.Start;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.List;
+
+/**
+ * Lets only one process count as a node, should two run with its address. Each start takes a number, and a peer refuses
+ * all but the highest that it knows. A marker never travels without its node's number, which is logged before it. So by
+ * the time that a start is proven in a group, a quorum of that group refuses every lower one for good.
+ *
+ * <p>The clock only helps to pick a number that is high enough. One that is too low costs another start.
+ */
+final class Starts {
+    /** Below the milliseconds of a number, to tell apart two processes that began from copies of one disk. */
+    private static final int RANDOM_BITS = 20;
+
+    /** How long an overtaken process looks for signs that the other is alive. */
+    private static final int WATCH_MILLIS = 4000;
+
+    /** The last frames of a dead process may come late, but hardly for this long. */
+    private static final int ALIVE_MILLIS = 1500;
+
+    private static final long NEVER = Long.MIN_VALUE;
+
+    private final Context context;
+    private final Network network;
+    private final Int2LongMap highest = new Int2LongOpenHashMap();
+    private final Int2LongMap heardAt = new Int2LongOpenHashMap();
+
+    /** 0 until the first tick. */
+    private long own;
+
+    private long overtakenAt = NEVER;
+    private long otherFirstSeenAt = NEVER;
+    private boolean restarting;
+
+    Starts(Context context, Network network) {
+        this.context = context;
+        this.network = network;
+        heardAt.defaultReturnValue(NEVER);
+    }
+
+    /** From a checkpoint or the log. */
+    void restore(Start start) {
+        highest.put(start.getNode(), start.getNumber());
+    }
+
+    List<Start> all() {
+        return highest.keySet().intStream().sorted().mapToObj(this::startOf).toList();
+    }
+
+    /** @throws RestartException if a start that is gone had a higher number than this one */
+    void tick() {
+        if (restarting) {
+            throw new RestartException("an earlier start of node " + context.self() + " had a higher number than this"
+                    + " one, as when a clock was set back and the disk replaced: start it again");
+        }
+        if (own == 0) {
+            long millis = Math.max(context.clock.wall(), (highest.get(context.self()) >> RANDOM_BITS) + 1);
+            own = millis << RANDOM_BITS | context.random.nextInt(1 << RANDOM_BITS);
+        }
+        if (context.self() != 0) {
+            raise(context.self(), own);
+        }
+        if (overtakenAt != NEVER && context.now() - overtakenAt > WATCH_MILLIS) {
+            context.log.afterSync(() -> restarting = true);
+        }
+    }
+
+    Frame.Builder sign(Frame.Builder frame) {
+        if (frame.getRaftCount() == 0 && frame.getPeerCount() == 0) {
+            return frame;
+        }
+        for (int i = 0; i < frame.getRaftCount(); i++) {
+            RaftMessage message = frame.getRaft(i);
+            for (int j = 0; j < message.getEntriesCount(); j++) {
+                LogEntry entry = message.getEntries(j);
+                if (entry.hasMarker()) {
+                    mention(frame, entry.getMarker().getNode());
+                }
+            }
+        }
+        for (int i = 0; i < frame.getPeerCount(); i++) {
+            PeerMessage message = frame.getPeer(i);
+            // A snapshot may stand for any markers.
+            if (message.getSnapshotPart().hasPoint()) {
+                frame.clearStarts().addAllStarts(all());
+            }
+        }
+        return frame.setStart(own);
+    }
+
+    private void mention(Frame.Builder frame, int node) {
+        if (frame.getStartsList().stream().noneMatch(start -> start.getNode() == node)) {
+            frame.addStarts(startOf(node));
+        }
+    }
+
+    /**
+     * Whether a frame from a node of this generation may be acted on.
+     *
+     * @throws MisconfiguredException if it shows that a later start of this node is running
+     */
+    boolean admits(long connection, Frame frame) {
+        if (own == 0) {
+            return false;
+        }
+        for (int i = 0; i < frame.getStartsCount(); i++) {
+            learn(frame.getStarts(i));
+        }
+        int from = frame.getFrom();
+        if (frame.getStart() != 0 && !isOvertaken()) {
+            raise(from, frame.getStart());
+            if (frame.getStart() < highest.get(from)) {
+                refuse(connection, from);
+                return false;
+            }
+            heardAt.put(from, context.now());
+        }
+        return !isOvertaken();
+    }
+
+    /** It then hears nobody, and will soon stop. */
+    boolean isOvertaken() {
+        return overtakenAt != NEVER;
+    }
+
+    /** On the same connection, since the address may lead to the other process. */
+    private void refuse(long connection, int node) {
+        Start.Builder start = startOf(node).toBuilder();
+        if (heardAt.get(node) != NEVER) {
+            start.setSilentMillis(context.now() - heardAt.get(node));
+        }
+        network.reply(
+                connection,
+                Frame.newBuilder()
+                        .setCluster(context.generation())
+                        .setFrom(context.self())
+                        .setTableVersion(context.layout.version())
+                        .setSupportedLevel(context.layout.featureLevel())
+                        .addStarts(start)
+                        .build());
+    }
+
+    private void learn(Start start) {
+        raise(start.getNode(), start.getNumber());
+        if (start.getNode() != context.self() || start.getNumber() <= own) {
+            return;
+        }
+        if (!isOvertaken()) {
+            overtakenAt = context.now();
+        }
+        long seenAt = context.now() - start.getSilentMillis();
+        if (!start.hasSilentMillis() || seenAt <= overtakenAt) {
+            return;
+        }
+        if (otherFirstSeenAt == NEVER) {
+            otherFirstSeenAt = seenAt;
+        } else if (seenAt - otherFirstSeenAt > ALIVE_MILLIS) {
+            throw new MisconfiguredException("another process is running as node " + context.self()
+                    + ", with the same address, and has taken this one's place: give each node an address of its own");
+        }
+    }
+
+    private void raise(int node, long number) {
+        if (number > highest.get(node)) {
+            highest.put(node, number);
+            heardAt.remove(node);
+            context.log.append(LogRecord.newBuilder().setStart(startOf(node)).build());
+        }
+    }
+
+    private Start startOf(int node) {
+        return Start.newBuilder().setNode(node).setNumber(highest.get(node)).build();
+    }
+}
