@@ -13,6 +13,7 @@ import io.lhstore.protocol.wire.Report;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Table;
 import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -135,6 +136,11 @@ public final class Controller {
         return objection == null
                 ? Response.newBuilder()
                 : Response.newBuilder().setCode(Response.Code.INVALID).setDetail(objection);
+    }
+
+    /** For the nodes whose disks a recovery has given up. A coming change shows it. */
+    public void giveUp(List<Integer> nodes) {
+        nodes.stream().map(roster::find).filter(Objects::nonNull).forEach(roster::giveUp);
     }
 
     /** To be called every tick. A returned delta must apply before the next call, or this controller be dropped. */

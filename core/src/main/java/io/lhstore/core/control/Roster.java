@@ -210,6 +210,20 @@ final class Roster {
         }
     }
 
+    /** Removes it although groups may still name it. They are repaired, and its address is free for a new node. */
+    void giveUp(NodeLoad host) {
+        if (!host.removed()) {
+            byAddress.remove(host.member.getAddress());
+            host.live = false;
+            edit(
+                    host,
+                    host.member.toBuilder()
+                            .setState(Member.State.REMOVED)
+                            .setLost(true)
+                            .build());
+        }
+    }
+
     void setLeaving(NodeLoad host) {
         edit(host, host.member.toBuilder().setLeaving(true).build());
     }

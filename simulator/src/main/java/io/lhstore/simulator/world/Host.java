@@ -1,6 +1,5 @@
 package io.lhstore.simulator.world;
 
-import io.lhstore.core.node.RestartException;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Environment;
 import io.lhstore.core.io.Network;
@@ -9,6 +8,7 @@ import io.lhstore.core.io.Surroundings;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.node.MisconfiguredException;
 import io.lhstore.core.node.Node;
+import io.lhstore.core.node.RestartException;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.wire.Frame;
