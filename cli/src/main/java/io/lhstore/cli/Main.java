@@ -87,6 +87,7 @@ public final class Main {
         CommandLine node = program.getSubcommands().get("node");
         if (node != null) {
             node.addSubcommand(new UpkeepCommands.OkToStop())
+                    .addSubcommand(new UpkeepCommands.Ready())
                     .addSubcommand(new AdminCommands.Drain())
                     .addSubcommand(new AdminCommands.Undrain())
                     .addSubcommand(new AdminCommands.Remove())

@@ -55,6 +55,9 @@ class OperatorCommandsTest {
         cli.run("delete", "a\nb").ok();
         cli.run("node", "ok-to-stop", "2").ok();
         assertThat(cli.run("node", "ok-to-stop", "2", "3").code()).isEqualTo(1);
+        cli.run("node", "ok-to-stop", "--machine", status.at("/nodes/1/machine").asText())
+                .ok();
+        cli.run("node", "ok-to-stop", "--machine", "nowhere").fails(2, "on machine nowhere");
         cli.run("node", "ok-to-stop", "9").fails(2, "no node 9");
         cli.run("node", "ok-to-stop", "--zone", "nowhere").fails(2, "nowhere");
         assertThat(cli.run("configure", "--retention", "90s").ok()).contains("1m 30s", "256 MiB");
@@ -65,6 +68,9 @@ class OperatorCommandsTest {
 
         kill(2);
         assertThat(cli.run("node", "ok-to-stop", "1").out()).contains("not ok", "since node 2");
+        Cli.Result away = cli.run("node", "ready", "2", "--wait", "500ms");
+        assertThat(away.code()).isEqualTo(1);
+        assertThat(away.out()).contains("not ready", "node 2 (");
         Cli.Result ailing = cli.run("status", "--check");
         assertThat(ailing.code()).isEqualTo(1);
         assertThat(ailing.out()).contains("NOT HEALTHY", "down", "0 more nodes");
@@ -78,6 +84,7 @@ class OperatorCommandsTest {
         assertThat(cli.run("get", "kept").ok()).isEqualTo("1\n");
 
         cli.run("cluster", "start", "2", "--dir", "d").ok();
+        cli.run("node", "ready", "2", "--wait", "2m").ok();
         cli.run("cluster", "add", "--dir", "d").ok();
         await(now -> now.get("healthy").asBoolean() && now.get("nodes").size() == 4);
         cli.run("node", "drain", "9").fails(2, "9");
