@@ -9,9 +9,12 @@ import io.lhstore.client.UnavailableException;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.Restorations;
+import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.ErrandState;
 import io.lhstore.protocol.wire.PartLabel;
+import io.lhstore.protocol.wire.RestorePlan;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,6 +52,13 @@ final class BackupJob {
 
     void run() throws IOException {
         Layout layout = store.admin().copying().layout();
+        ClusterJob restore = Restorations.running(layout.jobs());
+        if (restore != null
+                && Restorations.isWhole(restore.getRestore())
+                && restore.getRestore().getPhase() != RestorePlan.Phase.OPENING) {
+            throw new IllegalArgumentException(
+                    "nothing was backed up, since the cluster has an unfinished restore: see `lhstore status`");
+        }
         archive.create();
         Set<String> files = archive.list();
         long asked = job.getBackup().getTimestamp();

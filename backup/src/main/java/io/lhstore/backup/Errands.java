@@ -1,9 +1,13 @@
 package io.lhstore.backup;
 
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.Store;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.ErrandState;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 
 /** Does an errand of any kind in this process, to its end. */
 final class Errands {
@@ -14,10 +18,10 @@ final class Errands {
         switch (errand.getKindCase()) {
             case BACKUP -> new BackupJob(store, archive, crew, errand, tally).run();
             case RESTORE -> {
-                if (errand.getRestore().getOnlyCheck()) {
+                if (errand.getRestore().getOnlyCheck() && errand.getRestore().getRangesCount() == 0) {
                     BackupCheck.run(archive, crew, errand, tally);
                 } else {
-                    new RestoreJob(store, archive, crew, errand, tally).run();
+                    new RestoreErrand(store, archive, crew, errand, tally).run();
                 }
             }
             case SAVE -> {
@@ -37,6 +41,20 @@ final class Errands {
         }
         tally.update(state -> state.setDone(true));
         return tally.state();
+    }
+
+    /** Whether another try would end the same, unless the user mends something. */
+    static boolean isRefusal(Throwable failure) {
+        return failure instanceof NoSuchFileException
+                || failure instanceof IllegalArgumentException
+                || failure instanceof RefusedException
+                || failure instanceof SnapshotTooOldException;
+    }
+
+    static String explain(Throwable failure) {
+        return failure instanceof FileSystemException || failure.getMessage() == null
+                ? failure.toString()
+                : failure.getMessage();
     }
 
     private static void requirePart(String name) {

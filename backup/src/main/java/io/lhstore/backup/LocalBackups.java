@@ -28,7 +28,9 @@ public final class LocalBackups implements Crew {
         LocalBackups crew = new LocalBackups(store);
         return new Backups((errand, progress) -> {
             try {
-                return crew.run("", errand, progress);
+                ErrandState end = crew.run("", errand, progress);
+                store.admin().restores().noteReported(end);
+                return end;
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -1,16 +1,16 @@
 package io.lhstore.backup;
 
-import io.lhstore.client.RefusedException;
-import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.Store;
+import io.lhstore.client.StoreException;
 import io.lhstore.client.admin.Copying;
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.ErrandState;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.RestorePlan;
 import java.io.IOException;
-import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.Map;
@@ -28,10 +28,14 @@ public final class NodeErrands {
     /** Each holds up to 20 MiB. */
     private static final int MOST_PARTS = 6;
 
+    private record Try(long round, int number, RestorePlan plan) {}
+
     private final String address;
     private final Supplier<Store> connect;
     private final ThreadFactory threads;
     private final Map<Long, Running> errands = new HashMap<>();
+    private final Map<Try, Thread> carriers = new HashMap<>();
+    private final Crew crew = new Nodes();
     private @Nullable Store store;
 
     /** @param connect opens a client of this node's cluster */
@@ -63,6 +67,22 @@ public final class NodeErrands {
         return end != null ? end.toBuilder() : Response.newBuilder().setErrand(running.tally.state());
     }
 
+    /** Makes a try at the job, unless one is under way. It never blocks. */
+    public synchronized void carry(ClusterJob job) {
+        carriers.values().removeIf(thread -> !thread.isAlive());
+        carriers.computeIfAbsent(new Try(job.getRound(), job.getTries(), job.getRestore()), _ -> {
+            Thread thread = threads.newThread(() -> {
+                try {
+                    new Carrier(store().admin().restores(), job, new RestoreWork(crew), _ -> {}).run();
+                } catch (StoreException e) {
+                    // The control group can't be reached. This node is told again if it is still the one.
+                }
+            });
+            thread.start();
+            return thread;
+        });
+    }
+
     /** Call about once a second. */
     public synchronized void sweep() {
         errands.values().removeIf(running -> {
@@ -87,7 +107,7 @@ public final class NodeErrands {
         }
     }
 
-    private final class Running implements Runnable, Crew {
+    private final class Running implements Runnable {
         final Errand errand;
         final Tally tally = new Tally();
         long askedAt;
@@ -101,19 +121,19 @@ public final class NodeErrands {
         public void run() {
             try {
                 end = Response.newBuilder()
-                        .setErrand(Errands.run(errand, store(), this, tally))
+                        .setErrand(Errands.run(errand, store(), crew, tally))
                         .build();
             } catch (NoSuchFileException e) {
                 end = refusal(
                         e.getMessage() + ": no such file or folder at " + address + ", and every node must see it");
-            } catch (IllegalArgumentException | RefusedException | SnapshotTooOldException e) {
-                end = refusal(String.valueOf(e.getMessage()));
             } catch (IOException | RuntimeException | Error e) {
-                String cause =
-                        e instanceof FileSystemException || e.getMessage() == null ? e.toString() : e.getMessage();
-                end = Response.newBuilder()
-                        .setErrand(ErrandState.newBuilder().setTrouble(isPart(errand) ? address + ": " + cause : cause))
-                        .build();
+                String cause = Errands.explain(e);
+                end = Errands.isRefusal(e)
+                        ? refusal(cause)
+                        : Response.newBuilder()
+                                .setErrand(ErrandState.newBuilder()
+                                        .setTrouble(isPart(errand) ? address + ": " + cause : cause))
+                                .build();
             }
         }
 
@@ -123,7 +143,9 @@ public final class NodeErrands {
                     .setDetail(reason)
                     .build();
         }
+    }
 
+    private final class Nodes implements Crew {
         @Override
         public Roll roll() {
             Layout layout = store().admin().copying().layout();

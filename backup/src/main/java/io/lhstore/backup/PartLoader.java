@@ -1,85 +1,108 @@
 package io.lhstore.backup;
 
 import com.google.protobuf.ByteString;
-import io.lhstore.client.Key;
+import io.lhstore.client.RefusedException;
 import io.lhstore.client.Store;
+import io.lhstore.client.driver.Driver;
 import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.RangeSet;
 import io.lhstore.protocol.wire.Errand;
-import io.lhstore.protocol.wire.KeyGap;
+import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.Response;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 
-/** Loads one file of a backup into the cluster. Values pass as they are stored, without being unpacked. */
+/** Loads one file of a backup into closed buckets. Values pass as they are stored, without being unpacked. */
 final class PartLoader implements PartReader.Sink {
-    /** A load closes its span of a bucket until it is written, so it is kept short. */
     private static final int PAGE_BYTES = 512 << 10;
-
     private static final int PAGE_KEYS = 4096;
-    private static final int TRIGGERS_AT_ONCE = 500;
+
+    /** So that the file is read while a page is replicated. */
+    private static final int PAGES_UNDER_WAY = 2;
+
+    private record Sent(CompletableFuture<Void> loaded, int keys, long bytes) {}
 
     private final Store store;
+    private final long round;
     private final Errand.Read read;
     private final Tally tally;
+    private final RangeSet wanted = new RangeSet();
+    private final Queue<Sent> sent = new ArrayDeque<>();
     private List<Response.Entry> page = new ArrayList<>();
-    private final List<ByteString> notices = new ArrayList<>();
+    private int pageKeys;
     private long pageBytes;
 
     PartLoader(Store store, Errand.Read read, Tally tally) {
         this.store = store;
         this.read = read;
         this.tally = tally;
+        round = read.getRound();
+        read.getLoadList().forEach(range -> wanted.add(new Range(range.getFirst(), range.getLast())));
     }
 
     void load(Archive archive) throws IOException {
-        PartReader.read(archive, read, this);
-        endPage();
+        try {
+            PartReader.read(archive, read, this);
+            endPage(0);
+        } catch (DamagedBackupException | RefusedException e) {
+            // The file has changed since it was checked, and some of what it has now may be in the buckets.
+            store.admin()
+                    .restores()
+                    .order(JobOrder.newBuilder().setRound(round).setStartOver(String.valueOf(e.getMessage())));
+            throw e;
+        }
     }
 
     @Override
     public void entry(Response.Entry entry) {
         if (isWanted(entry.getKey())) {
-            page.add(entry);
-            pageBytes += PartFile.bytesOf(entry);
-            if (pageBytes >= PAGE_BYTES || page.size() == PAGE_KEYS) {
-                endPage();
-            }
+            pageKeys++;
+            add(entry);
         }
     }
 
     @Override
     public void notice(ByteString notice) {
-        if (isWanted(notice) && read.getObserversList().contains(Notices.observer(notice))) {
-            notices.add(notice);
-            if (notices.size() == TRIGGERS_AT_ONCE) {
-                endPage();
-            }
+        if (isWanted(notice)) {
+            add(Response.Entry.newBuilder().setKey(notice).build());
         }
     }
 
     private boolean isWanted(ByteString key) {
-        for (KeyGap range : read.getLoadList()) {
-            if (new Range(range.getFirst(), range.getLast()).contains(Keys.position(key))) {
-                return true;
-            }
-        }
-        return false;
+        long position = Keys.position(key);
+        return wanted.covers(new Range(position, position));
     }
 
-    private void endPage() {
-        store.admin().copying().load(page, read.getSince());
-        if (!notices.isEmpty()) {
-            store.transact(tx -> {
-                notices.forEach(notice -> tx.trigger(Notices.observer(notice), Key.decode(Notices.subject(notice))));
-                return null;
-            });
-            notices.clear();
+    private void add(Response.Entry entry) {
+        page.add(entry);
+        pageBytes += PartFile.bytesOf(entry);
+        if (pageBytes >= PAGE_BYTES || page.size() == PAGE_KEYS) {
+            endPage(PAGES_UNDER_WAY - 1);
         }
-        tally.add(page.size(), pageBytes);
+    }
+
+    private void endPage(int leftUnderWay) {
+        // Notices come last, in no order, and one may be both in a bucket's memory and in its ledger.
+        List<Response.Entry> entries = pageKeys == page.size()
+                ? page
+                : page.stream()
+                        .distinct()
+                        .sorted(Comparator.comparing(Response.Entry::getKey, Keys.ORDER))
+                        .toList();
+        sent.add(new Sent(store.admin().copying().load(entries, round), pageKeys, pageBytes));
         page = new ArrayList<>();
+        pageKeys = 0;
         pageBytes = 0;
+        while (sent.size() > leftUnderWay) {
+            Sent oldest = sent.remove();
+            Driver.join(oldest.loaded);
+            tally.add(oldest.keys, oldest.bytes);
+        }
     }
 }

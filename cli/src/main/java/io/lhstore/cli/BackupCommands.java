@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code backup}, and what any command makes of the place of one. */
 final class BackupCommands {
@@ -40,6 +41,9 @@ final class BackupCommands {
             description = "Copy every key at one snapshot to a new or empty place, with checksums, while writes go on.",
             footer = {"  lhstore backup s3://backups/$(date +%%F)", "  lhstore backup /backups/monday"})
     static final class Save extends CopyCommand {
+        @Parameters(paramLabel = "PLACE", description = PLACE)
+        String place = "";
+
         @Option(names = "--skip-unavailable", description = "Go on without buckets that have no quorum, and list them.")
         boolean skipUnavailable;
 
@@ -47,12 +51,17 @@ final class BackupCommands {
         final SnapshotOptions source = new SnapshotOptions();
 
         @Override
+        String place() {
+            return place;
+        }
+
+        @Override
         Store connect() {
             return source.connect();
         }
 
         @Override
-        Backups.Progress run(Backups backups, String url) {
+        Backups.Progress run(Store store, Backups backups, String url) {
             Backups chosen = backups.skippingUnavailable(skipUnavailable);
             return source.at == null ? chosen.save(url) : chosen.save(url, source.at);
         }

@@ -8,24 +8,22 @@ import io.lhstore.client.admin.Backups;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** What {@code backup} and {@code restore} share. They report on standard error. */
 abstract class CopyCommand implements Callable<Integer> {
-    @Parameters(
-            paramLabel = "PLACE",
-            description =
-                    "s3://BUCKET/PATH or file:///PATH, which all nodes work on at once; or a folder of this machine.")
-    String place = "";
+    static final String PLACE =
+            "s3://BUCKET/PATH or file:///PATH, which all nodes work on at once; or a folder of this machine.";
 
     @Option(names = "--resume", description = "Finish what was interrupted.")
     boolean resume;
 
     private boolean begun;
 
+    abstract String place();
+
     abstract Store connect();
 
-    abstract Backups.Progress run(Backups backups, String url);
+    abstract Backups.Progress run(Store store, Backups backups, String url);
 
     /** What stands before the number of keys while they are copied. */
     abstract String verb();
@@ -35,8 +33,13 @@ abstract class CopyCommand implements Callable<Integer> {
         return whole ? verb() : "the backup is partial: " + verb();
     }
 
+    String howToFinish() {
+        return "to finish, run it again with --resume";
+    }
+
     @Override
     public Integer call() {
+        String place = place();
         String url = BackupCommands.urlOf(place);
         Progress checked = new Progress(System.err, "checked");
         Progress copied = new Progress(System.err, verb());
@@ -49,12 +52,12 @@ abstract class CopyCommand implements Callable<Integer> {
                             (now.checking() ? checked : copied).set(now);
                         }
                     });
-            Backups.Progress end = run(backups, url);
+            Backups.Progress end = run(store, backups, url);
             System.err.println(copied.end(outcome(end.gaps().isEmpty()), end) + ", as of timestamp " + end.timestamp());
             ScanOptions.report(end.gaps());
             return Exit.DONE;
         } catch (UnavailableException | UncheckedIOException e) {
-            throw begun ? new UnfinishedException("to finish, run it again with --resume", e) : e;
+            throw begun ? new UnfinishedException(howToFinish(), e) : e;
         }
     }
 }

@@ -1,18 +1,34 @@
 package io.lhstore.cli;
 
 import io.lhstore.bench.ClusterOptions;
+import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Backups;
+import io.lhstore.client.admin.Restores;
+import io.lhstore.protocol.wire.ClusterJob;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code restore}. */
 @Command(
         name = "restore",
-        description = "Check a backup, and load it into an empty cluster of any size.",
-        footer = {"  lhstore restore s3://backups/monday", "  lhstore restore /backups/monday --check"})
+        description = "Check a backup, and load it into an empty cluster of any size, which serves no key until the"
+                + " end. Run again, it joins the restore that is under way.",
+        footer = {
+            "  lhstore restore s3://backups/monday",
+            "  lhstore restore /backups/monday --check",
+            "  lhstore restore --abandon"
+        })
 final class RestoreCommand extends CopyCommand {
+    @Parameters(paramLabel = "PLACE", arity = "0..1", description = PLACE)
+    String place = "";
+
+    @Option(names = "--abandon", description = "End an unfinished restore, and remove all that it has loaded.")
+    boolean abandon;
+
     @Option(
             names = "--check",
             description = "Only check the backup. For a folder of this machine, it needs no cluster.")
@@ -24,16 +40,53 @@ final class RestoreCommand extends CopyCommand {
     @Mixin
     final ClusterOptions cluster = new ClusterOptions();
 
+    private boolean earlier;
+
+    @Override
+    public Integer call() {
+        if (abandon ? !place.isEmpty() || onlyCheck || resume || skipUnavailable : place.isEmpty()) {
+            throw new BadInputException("give the PLACE of a backup, or --abandon by itself");
+        } else if (!abandon) {
+            return super.call();
+        }
+        try (Store store = connect()) {
+            System.err.println(
+                    store.admin().restores().abandon()
+                            ? "the restore is abandoned, and all that it had loaded is gone"
+                            : "no restore is under way, so nothing was changed");
+            return Exit.DONE;
+        }
+    }
+
+    @Override
+    String place() {
+        return place;
+    }
+
+    @Override
+    String howToFinish() {
+        return onlyCheck
+                ? "the check is unfinished"
+                : "the restore is unfinished: run this again to join it, or end it with `lhstore restore --abandon`";
+    }
+
     @Override
     Store connect() {
         return cluster.connect();
     }
 
     @Override
-    Backups.Progress run(Backups backups, String url) {
-        return onlyCheck
-                ? backups.check(url)
-                : backups.skippingUnavailable(skipUnavailable).restore(url);
+    Backups.Progress run(Store store, Backups backups, String url) {
+        if (onlyCheck) {
+            return backups.check(url);
+        }
+        Restores restores = store.admin().restores();
+        Optional<Long> done = restores.newest()
+                .filter(job -> job.getState() == ClusterJob.State.DONE)
+                .map(ClusterJob::getId);
+        Backups.Progress end = backups.skippingUnavailable(skipUnavailable).restore(url);
+        earlier = done.equals(restores.newest().map(ClusterJob::getId));
+        return end;
     }
 
     @Override
@@ -43,6 +96,9 @@ final class RestoreCommand extends CopyCommand {
 
     @Override
     String outcome(boolean whole) {
+        if (earlier) {
+            return "nothing was loaded now, and later writes stay: an earlier run had " + verb();
+        }
         return !onlyCheck ? super.outcome(whole) : whole ? "the backup is whole:" : "the backup is partial:";
     }
 }

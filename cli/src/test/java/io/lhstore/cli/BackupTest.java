@@ -136,6 +136,9 @@ class BackupTest {
         try (LocalCluster cluster = cluster("second", 1, 3);
                 Store store = cluster.builder().connect()) {
             interrupt(cluster, store.admin().backups(), backups -> backups.restore(url));
+            // It needs no command.
+            store.admin().awaitHealthy();
+            assertThat(everything(store)).isEqualTo(saved);
             Entry changed = new Entry(saved.get(0).key(), new byte[] {42});
             store.transact(tx -> {
                 tx.put(changed.key(), changed.value());
@@ -143,8 +146,10 @@ class BackupTest {
                 return null;
             });
             Cli cli = new Cli(folder, cluster.addresses());
-            cli.run("restore", url).fails(2, "--resume");
-            cli.run("restore", backup.toString(), "--resume").ok();
+            Cli.Result repeated = cli.run("restore", backup.toString());
+            repeated.ok();
+            assertThat(repeated.err()).contains("nothing was loaded now");
+            cli.run("restore", url).fails(2, "not empty");
             assertThat(everything(store))
                     .isEqualTo(Stream.concat(Stream.of(changed), saved.stream().skip(2))
                             .toList());

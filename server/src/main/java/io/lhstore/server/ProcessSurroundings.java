@@ -3,6 +3,7 @@ package io.lhstore.server;
 import io.lhstore.backup.NodeErrands;
 import io.lhstore.core.io.Surroundings;
 import io.lhstore.protocol.wire.Activity;
+import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.server.monitor.LiveProcess;
@@ -23,6 +24,11 @@ record ProcessSurroundings(
     @Override
     public Response.Builder run(Errand errand) {
         return errands.ask(errand);
+    }
+
+    @Override
+    public void carry(ClusterJob job) {
+        errands.carry(job);
     }
 
     @Override

@@ -29,6 +29,8 @@ public final class Simulation {
     /** How long a healed cluster may take over each thing that is demanded of it. */
     static final long PATIENCE = 60 * SECOND;
 
+    private static final double RESTORE_SHARE = 0.25;
+
     /** Two runs of a seed have the same digest. */
     public record Result(long seed, @Nullable Throwable failure, long digest, Map<String, Long> counts) {}
 
@@ -93,6 +95,7 @@ public final class Simulation {
         Optional<Observing> observing =
                 scenario.observed() ? Optional.of(new Observing(cluster, scenario)) : Optional.empty();
         observing.ifPresent(Observing::start);
+        Optional<Restorer> restorer = restores() ? Optional.of(workload.restore()) : Optional.empty();
         nemesis.start();
         Operator operator = new Operator(cluster, scenario);
         operator.start();
@@ -105,6 +108,7 @@ public final class Simulation {
         workload.stop();
         world.after(8 * SECOND, operator::keepRemovingTheDead);
 
+        restorer.ifPresent(running -> world.await(PATIENCE, running::unfinished));
         world.await(PATIENCE, workload::unfinished);
         workload.check();
         if (nemesis.mayHaveCostAMajority() && waitsForALostMajority()) {
@@ -132,6 +136,11 @@ public final class Simulation {
                     world.counts().getOrDefault("node forwards_refused_third", 0L) == 0,
                     () -> "P4: a third forward was refused in a run without faults");
         }
+    }
+
+    /** The observers' check knows of no keys but those that transactions wrote. */
+    private boolean restores() {
+        return !scenario.observed() && !scenario.faults().contains(Fault.EMPTY_DISKS) && dice.chance(RESTORE_SHARE);
     }
 
     /** An election by timeout is a stall that no split, move or hand-over may cause. */

@@ -1,6 +1,7 @@
 package io.lhstore.simulator;
 
 import static io.lhstore.simulator.world.World.MILLI;
+import static io.lhstore.simulator.world.World.SECOND;
 
 import io.lhstore.checker.History;
 import io.lhstore.client.engine.CommitStage;
@@ -11,6 +12,7 @@ import io.lhstore.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The workers of one run, and the history of all that they saw. */
@@ -27,6 +29,7 @@ final class Workload {
     private final List<Long> timestamps = new ArrayList<>();
     private final double readShare;
     private final double abandonShare;
+    private BooleanSupplier mayWrite = () -> true;
     private int names;
     private boolean stopped;
 
@@ -45,6 +48,15 @@ final class Workload {
             hire();
         }
         scheduleBurst();
+    }
+
+    /** Begins a restore. Mostly the workers only read until that is under way, or it would find keys and be refused. */
+    Restorer restore() {
+        Restorer restorer = new Restorer(cluster, history);
+        long from = world.now() + (dice.chance(0.3) ? dice.scaled(MILLI, 2 * SECOND) : scenario.duration());
+        mayWrite = () -> restorer.isUnderWay() || world.now() > from;
+        restorer.start(scenario.rows());
+        return restorer;
     }
 
     private Worker hire() {
@@ -82,6 +94,9 @@ final class Workload {
     }
 
     private CompletableFuture<?> job(Worker worker) {
+        if (!mayWrite.getAsBoolean()) {
+            return worker.transact(programs.reader(), false).thenAccept(timestamps::add);
+        }
         if (dice.chance(abandonShare)) {
             return worker.abandon(programs.writer(), dice.pick(List.of(CommitStage.values())));
         }

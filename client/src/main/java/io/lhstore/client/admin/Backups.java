@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 /**
  * Backup and restore by all nodes at once, at {@code s3://BUCKET/PATH} or at {@code file:///PATH} for a folder that
  * every node sees. A call blocks until the end, survives the loss of nodes, and needs the admin certificate under TLS.
- * If its process ends, the nodes stop within seconds. It is immutable: each option returns a changed copy.
+ * If its process ends, a backup stops within seconds. It is immutable: each option returns a changed copy.
  *
  * <pre>{@code
  * store.admin().backups().reporting(System.out::println).save("s3://backups/monday");
@@ -50,7 +50,7 @@ public final class Backups {
         this.listener = listener;
     }
 
-    /** Finishes the backup or restore that was interrupted, in place of refusing what it left behind. */
+    /** Finishes the backup that was interrupted, in place of refusing what it left behind. */
     public Backups resuming(boolean resume) {
         return new Backups(director, options.toBuilder().setResume(resume).build(), listener);
     }
@@ -85,17 +85,28 @@ public final class Backups {
                 url, options.toBuilder().setRestore(Errand.Restore.newBuilder().setOnlyCheck(true)));
     }
 
-    /** Checks the backup, and loads it into this cluster, which must be empty and may be of any size. */
+    /**
+     * Checks the backup, and loads it into this cluster, which must be empty and may be of any size. The cluster serves no
+     * key until the end, and goes on if this process dies. A second call joins the first.
+     */
     public Progress restore(String url) {
         return run(url, options.toBuilder().setRestore(Errand.Restore.getDefaultInstance()));
     }
 
-    /** Loads only the keys in these ranges, into a cluster that is in use. A key that has a value keeps it. */
+    /** Fills ranges that {@linkplain Restores#awaiting await their data} from a backup of this cluster, and opens them. */
     public Progress refill(String url, List<Range> ranges) {
+        return refill(url, ranges, Errand.Restore.newBuilder());
+    }
+
+    /** Throws if {@link #refill} would refuse the backup. It changes nothing, and needs no quorum. */
+    public Progress checkRefill(String url, List<Range> ranges) {
+        return refill(url, ranges, Errand.Restore.newBuilder().setOnlyCheck(true));
+    }
+
+    private Progress refill(String url, List<Range> ranges, Errand.Restore.Builder restore) {
         if (ranges.isEmpty()) {
             throw new IllegalArgumentException("no range to refill");
         }
-        Errand.Restore.Builder restore = Errand.Restore.newBuilder();
         ranges.forEach(range ->
                 restore.addRanges(KeyGap.newBuilder().setFirst(range.first()).setLast(range.last())));
         return run(url, options.toBuilder().setRestore(restore));

@@ -14,6 +14,7 @@ import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** The steps of backup and restore, in the terms of the wire protocol. Applications use {@link Backups}. */
@@ -58,19 +59,21 @@ public final class Copying {
         return ScanPages.of(driver, timestamp, scan);
     }
 
-    /** Commits the entries, which are in key order, except where a key has a value or was deleted after {@code since}. */
-    public void load(List<Response.Entry> entries, long since) {
-        for (int next = 0; next < entries.size(); ) {
-            Response answer = Driver.join(cluster.ask(
-                    null,
-                    Request.newBuilder()
-                            .setKey(entries.get(next).getKey())
-                            .setTimestamp(since)
-                            .setLoad(Request.Load.newBuilder().addAllEntries(entries.subList(next, entries.size())))));
-            do {
-                next++;
-            } while (next < entries.size() && !entries.get(next).getKey().equals(answer.getResume()));
+    /** Commits the entries, which are in key order, in buckets that are closed for that round of a restore. */
+    public CompletableFuture<Void> load(List<Response.Entry> entries, long round) {
+        if (entries.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
         }
+        Request.Builder request = Request.newBuilder()
+                .setKey(entries.get(0).getKey())
+                .setLoad(Request.Load.newBuilder().setRound(round).addAllEntries(entries));
+        return cluster.ask(null, request).thenCompose(answer -> {
+            int next = answer.getResume().isEmpty() ? entries.size() : 1;
+            while (next < entries.size() && !entries.get(next).getKey().equals(answer.getResume())) {
+                next++;
+            }
+            return load(entries.subList(next, entries.size()), round);
+        });
     }
 
     /** Has that node do the errand, and waits for its end. */
@@ -117,7 +120,10 @@ public final class Copying {
                 break;
             }
             try {
-                return run(nodes.get(Math.floorMod(errand.getId() + takeOvers, nodes.size())), errand, progress);
+                ErrandState end =
+                        run(nodes.get(Math.floorMod(errand.getId() + takeOvers, nodes.size())), errand, progress);
+                new Restores(cluster).noteReported(end);
+                return end;
             } catch (SilentNodeException e) {
                 silence = String.valueOf(e.getMessage());
             }

@@ -8,6 +8,7 @@ import io.lhstore.protocol.Restorations;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
+import io.lhstore.protocol.wire.ErrandState;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.Request;
@@ -135,6 +136,13 @@ public final class Restores {
         Request.Builder request =
                 Request.newBuilder().setAdmin(AdminRequest.newBuilder().setJob(order));
         return Driver.join(cluster.ask(null, request)).getJobsList();
+    }
+
+    /** The command itself says so, since a node may finish the errand of one that has died. */
+    public void noteReported(ErrandState end) {
+        if (end.getRound() != 0) {
+            order(JobOrder.newBuilder().setRound(end.getRound()).setReported(true));
+        }
     }
 
     /** Whether some bucket shows a transaction above the timestamp. */

@@ -29,6 +29,7 @@ public final class BucketService implements Service {
     private final Scans scans;
     private final Prewrites prewrites;
     private final Primaries primaries;
+    private final Restoring restoring;
     private final Loads loads;
     private final Resolver resolver;
     private final Period sweep;
@@ -43,9 +44,10 @@ public final class BucketService implements Service {
         jobs = new BucketJobs(bucket, tenure, shared.dispatcher, command -> cells.proposals.add(command, null));
         gets = new Gets(tenure, cells, lease, marks);
         scans = new Scans(tenure, cells, lease, marks, shared.bulk, bucket.range());
-        loads = new Loads(tenure, cells, lease, shared.bulk, bucket.range(), this::serve);
+        restoring = new Restoring(bucket, tenure, cells, lease, shared.oracle, gate);
+        loads = new Loads(bucket, tenure, cells.proposals, restoring, jobs);
         resolver = new Resolver(tenure, cells);
-        prewrites = new Prewrites(tenure, cells, lease, marks, jobs, resolver, loads);
+        prewrites = new Prewrites(tenure, cells, lease, marks, jobs, resolver, gate);
         primaries = new Primaries(tenure, cells);
         sweep = context.every(Setting.LOCK_PATIENCE_MILLIS);
     }
@@ -53,7 +55,7 @@ public final class BucketService implements Service {
     @Override
     public void serve(Call call) {
         Request request = call.request();
-        if (gate.refuses(call) || loads.holdsUp(call)) {
+        if (gate.refuses(call)) {
             return;
         }
         if ((request.hasGet() || request.hasScan()) && SafePoint.refuses(call, context.safePoint(), context)) {
@@ -109,8 +111,13 @@ public final class BucketService implements Service {
         return cells.all().isEmpty()
                 && !lease.isKept()
                 && jobs.isIdle()
-                && loads.isIdle()
+                && restoring.isIdle()
                 && cells.proposals.unappliedBytes() == 0;
+    }
+
+    @Override
+    public boolean conclude() {
+        return restoring.step();
     }
 
     @Override

@@ -34,8 +34,8 @@ final class Cells {
     private final KeyBounds recentWrites;
     private final Map<ByteString, Cell> byKey = new LinkedHashMap<>();
 
-    /** Bounds what earlier tenures and loads wrote, which {@link #recentWrites} may not have seen. */
-    private long inherited;
+    /** Bounds what earlier tenures wrote, which {@link #recentWrites} may not have seen. */
+    private final long inherited;
 
     private Consumer<Cell> onWanted = _ -> {};
     private long fence;
@@ -102,10 +102,6 @@ final class Cells {
             fence = timestamp;
             proposals.add(new BucketCommand.RaiseFence(fence), null);
         }
-    }
-
-    void noteLoad(long commit) {
-        inherited = Math.max(inherited, commit);
     }
 
     /** If false, the key has no commit after this start, and no marker at it. */

@@ -27,6 +27,10 @@ final class Gate {
         shut = true;
     }
 
+    boolean isShut() {
+        return shut;
+    }
+
     /** If true, the call has been answered. */
     boolean refuses(Call call) {
         boolean closed = shut || availability.isClosed();

@@ -26,18 +26,17 @@ final class Prewrites {
     private final ReadMarks marks;
     private final Resolver resolver;
     private final BucketJobs jobs;
-    private final Loads loads;
+    private final Gate gate;
     private final long unappliedLimit;
 
-    Prewrites(
-            Tenure tenure, Cells cells, Lease lease, ReadMarks marks, BucketJobs jobs, Resolver resolver, Loads loads) {
+    Prewrites(Tenure tenure, Cells cells, Lease lease, ReadMarks marks, BucketJobs jobs, Resolver resolver, Gate gate) {
         this.tenure = tenure;
         this.cells = cells;
         this.lease = lease;
         this.marks = marks;
         this.resolver = resolver;
         this.jobs = jobs;
-        this.loads = loads;
+        this.gate = gate;
         context = tenure.context();
         unappliedLimit = context.settings.get(Setting.BACKLOG_BYTES) / 2;
     }
@@ -52,8 +51,8 @@ final class Prewrites {
         if (cell.blocks(call.request().getTimestamp()) && resolver.chases(cell)) {
             // The lock may be all that is left of a transaction that committed before this one began.
             resolver.askOnce(cell, () -> {
-                // The key may have fallen out of use meanwhile, and a page of a restore have counted on that.
-                if (!loads.holdsUp(call)) {
+                // The key may have fallen out of use meanwhile, and a restore have counted on that.
+                if (!gate.refuses(call)) {
                     attempt(call, cells.obtain(call.request().getKey()));
                 }
             });

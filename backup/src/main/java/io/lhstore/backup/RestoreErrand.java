@@ -1,0 +1,175 @@
+package io.lhstore.backup;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.client.Entry;
+import io.lhstore.client.Snapshot;
+import io.lhstore.client.Store;
+import io.lhstore.client.UnavailableException;
+import io.lhstore.client.admin.Restores;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.Restorations;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.ClusterJob.State;
+import io.lhstore.protocol.wire.Errand;
+import io.lhstore.protocol.wire.JobProgress;
+import io.lhstore.protocol.wire.KeyGap;
+import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.RestorePlan;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A command's side of a restore: it has the cluster record the job, or joins it, and waits for its end. */
+final class RestoreErrand {
+    /** After so many failed tries the command gives up. The cluster does not. */
+    private static final int TRIES = 3;
+
+    private final Store store;
+    private final Restores restores;
+    private final Crew crew;
+    private final boolean attended;
+    private final Errand errand;
+    private final Tally tally;
+    private final Contents contents;
+    private final RestorePlan plan;
+
+    RestoreErrand(Store store, Archive archive, Crew crew, Errand errand, Tally tally) throws IOException {
+        this.store = store;
+        this.crew = crew;
+        this.errand = errand;
+        this.tally = tally;
+        attended = crew instanceof LocalBackups;
+        restores = store.admin().restores();
+        contents = Contents.read(archive);
+        plan = plan();
+    }
+
+    void run() throws IOException {
+        List<Range> ranges = Restorations.ranges(plan);
+        List<KeyGap> gaps = contents.gaps().stream()
+                .filter(gap -> ranges.stream().anyMatch(new Range(gap.getFirst(), gap.getLast())::overlaps))
+                .toList();
+        if (!Restorations.isWhole(plan)) {
+            requireOwn();
+        }
+        if (!gaps.isEmpty() && !errand.getSkipUnavailable()) {
+            throw new IllegalArgumentException("the backup is partial, and lacks some of the keys that are asked for:"
+                    + " `restore --check` lists what it lacks, and --skip-unavailable takes the rest");
+        }
+        tally.update(state -> state.setTimestamp(contents.timestamp()));
+        if (errand.getRestore().getOnlyCheck()) {
+            BackupCheck.run(contents, RestoreWork.partsIn(contents, ranges), crew, errand, tally);
+        } else {
+            ClusterJob end = follow(begin());
+            Restores.requireDone(end);
+            show(end.getProgress());
+            tally.update(state -> state.setRound(end.getRound()));
+        }
+        tally.update(state -> state.addAllGaps(gaps));
+    }
+
+    private RestorePlan plan() {
+        RestorePlan.Builder plan = RestorePlan.newBuilder()
+                .setUrl(errand.getUrl())
+                .setBackup(contents.identity())
+                .setBackupTimestamp(contents.timestamp())
+                .addAllRanges(errand.getRestore().getRangesList());
+        if (Restorations.isWhole(plan)) {
+            for (Contents.Observer observer : contents.observers()) {
+                ObserverDefinition.Builder definition =
+                        plan.addObserversBuilder().setName(observer.name());
+                if (observer.columnPrefix() != null) {
+                    definition.setColumnPrefix(ByteString.fromHex(observer.columnPrefix()));
+                }
+            }
+        }
+        return plan.build();
+    }
+
+    /** The backup that a cluster was restored from is its own too. Format 1 does not say whose it is. */
+    private void requireOwn() {
+        var layout = store.admin().copying().layout();
+        boolean origin = layout.jobs().stream()
+                .map(ClusterJob::getRestore)
+                .anyMatch(restore -> restore.getPhase() == RestorePlan.Phase.OPENING
+                        && restore.getBackup().equals(plan.getBackup()));
+        long own = layout.parameters().getCluster();
+        if (contents.cluster() != 0 && contents.cluster() != own && !origin) {
+            throw new IllegalArgumentException("%s is a backup of another cluster (%016x, and this one is %016x)"
+                    .formatted(errand.getUrl(), contents.cluster(), own));
+        }
+    }
+
+    private ClusterJob begin() {
+        ClusterJob last = restores.newest().orElse(null);
+        if (last != null && last.getCommand() == errand.getId()) {
+            // This node has taken over from another, and must not begin again what was abandoned meanwhile.
+            return last;
+        } else if (Restorations.isWhole(plan) && !isRunning(last) && hasKeys()) {
+            last = restores.newest().orElse(null);
+            if (last != null && isRepeatOf(last)) {
+                return last;
+            } else if (!isRunning(last)) {
+                throw new IllegalArgumentException(Restorations.occupied(plan));
+            }
+        }
+        return restores.submit(ClusterJob.newBuilder()
+                .setCommand(errand.getId())
+                .setAttended(attended)
+                .setRestore(plan)
+                .build());
+    }
+
+    private static boolean isRunning(@Nullable ClusterJob job) {
+        return job != null && job.getState() == State.RUNNING;
+    }
+
+    /** The buckets look for themselves too. Asking first spares a cluster that is in use from being closed for that. */
+    private boolean hasKeys() {
+        try (Snapshot now = store.snapshot();
+                Stream<Entry> entries = now.scan()) {
+            return entries.findAny().isPresent();
+        } catch (UnavailableException e) {
+            if (isRunning(restores.newest().orElse(null))) {
+                return false;
+            }
+            throw e;
+        }
+    }
+
+    /** Whoever has heard of the end, and has written since, wants the backup's keys back, and won't get them so. */
+    private boolean isRepeatOf(ClusterJob job) {
+        return job.getState() == State.DONE
+                && Restorations.isSame(job.getRestore(), plan)
+                && (errand.getResume()
+                        || !job.getReported()
+                        || !restores.isWrittenSince(job.getRestore().getTimestamp()));
+    }
+
+    private ClusterJob follow(ClusterJob joined) {
+        return restores.await(joined, job -> {
+            show(job.getProgress());
+            if (job.getTries() >= joined.getTries() + TRIES && !job.getTrouble().isEmpty()) {
+                throw new UnavailableException(job.getTrouble());
+            } else if (isMine(job)) {
+                new Carrier(restores, job, new RestoreWork(crew), this::show).run();
+            }
+        });
+    }
+
+    private boolean isMine(ClusterJob job) {
+        return attended
+                && job.getAttended()
+                && job.getRestore().getPhase() == RestorePlan.Phase.LOADING
+                && job.getRestore().getUrl().equals(errand.getUrl());
+    }
+
+    private void show(JobProgress progress) {
+        tally.update(state -> state.setKeys(progress.getKeys())
+                .setBytes(progress.getBytes())
+                .setPartsDone(progress.getPartsDone())
+                .setParts(progress.getParts())
+                .setChecking(progress.getChecking()));
+    }
+}

@@ -1,0 +1,98 @@
+package io.lhstore.backup;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.Restorations;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.Errand;
+import io.lhstore.protocol.wire.ErrandState;
+import io.lhstore.protocol.wire.JobProgress;
+import io.lhstore.protocol.wire.KeyGap;
+import io.lhstore.protocol.wire.RestoreCheckpoint;
+import io.lhstore.protocol.wire.RestorePlan;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** The work of a restore whose ranges are closed: every file is checked before any is loaded. */
+final class RestoreWork implements Carrier.Work {
+    private final Crew crew;
+
+    /** As this try found it. */
+    private volatile RestoreCheckpoint inherited;
+
+    private volatile RestoreCheckpoint reached;
+
+    RestoreWork(Crew crew) {
+        this.crew = crew;
+        inherited = RestoreCheckpoint.getDefaultInstance();
+        reached = inherited;
+    }
+
+    static List<Contents.Part> partsIn(Contents contents, List<Range> ranges) {
+        return contents.parts().stream()
+                .filter(part -> ranges.stream().anyMatch(part.range()::overlaps))
+                .toList();
+    }
+
+    @Override
+    public void run(ClusterJob job, Tally tally) throws IOException {
+        inherited = RestoreCheckpoint.parseFrom(job.getProgress().getCheckpoint());
+        reached = inherited;
+        RestorePlan plan = job.getRestore();
+        Errand place = Errand.newBuilder().setUrl(plan.getUrl()).build();
+        Contents contents = Contents.read(Archive.at(plan.getUrl()));
+        if (!contents.identity().equals(plan.getBackup())) {
+            throw new IllegalArgumentException(plan.getUrl() + " holds another backup than when the restore began");
+        }
+        List<Range> ranges = Restorations.ranges(plan);
+        List<Contents.Part> parts = partsIn(contents, ranges);
+        if (!inherited.getChecked()) {
+            BackupCheck.run(contents, parts, crew, place, tally);
+            reached = inherited.toBuilder().setChecked(true).build();
+        }
+        tally.update(state -> state.clear());
+
+        BitSet done = BitSet.valueOf(inherited.getDone().asReadOnlyByteBuffer());
+        List<Integer> left = IntStream.range(0, parts.size())
+                .filter(i -> !done.get(i))
+                .boxed()
+                .toList();
+        Errand.Read.Builder how = Errand.Read.newBuilder().setRound(job.getRound());
+        ranges.forEach(
+                range -> how.addLoad(KeyGap.newBuilder().setFirst(range.first()).setLast(range.last())));
+        Errand.Read load = how.build();
+        List<Dispatcher.Part> errands = left.stream()
+                .map(parts::get)
+                .map(part -> new Dispatcher.Part(
+                        part.range().first(),
+                        () -> Errand.newBuilder().setRead(contents.reading(part).mergeFrom(load))))
+                .toList();
+        new Dispatcher(crew, place, tally, errands).run(results -> reach(left, results));
+    }
+
+    private void reach(List<Integer> left, Map<Integer, Dispatcher.Result> results) {
+        BitSet done = BitSet.valueOf(inherited.getDone().asReadOnlyByteBuffer());
+        RestoreCheckpoint.Builder next = inherited.toBuilder().setChecked(true);
+        results.forEach((index, result) -> {
+            done.set(left.get(index));
+            next.setParts(next.getParts() + 1)
+                    .setKeys(next.getKeys() + result.state().getKeys())
+                    .setBytes(next.getBytes() + result.state().getBytes());
+        });
+        reached = next.setDone(ByteString.copyFrom(done.toByteArray())).build();
+    }
+
+    @Override
+    public JobProgress.Builder progress(ErrandState state) {
+        return JobProgress.newBuilder()
+                .setCheckpoint(reached.toByteString())
+                .setChecking(state.getChecking())
+                .setKeys(inherited.getKeys() + state.getKeys())
+                .setBytes(inherited.getBytes() + state.getBytes())
+                .setPartsDone(inherited.getParts() + state.getPartsDone())
+                .setParts(inherited.getParts() + state.getParts());
+    }
+}

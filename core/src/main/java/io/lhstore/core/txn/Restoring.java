@@ -1,0 +1,147 @@
+package io.lhstore.core.txn;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.bucket.Availability;
+import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.bucket.BucketCommand;
+import io.lhstore.core.io.Rows;
+import io.lhstore.core.oracle.OracleWatch;
+import io.lhstore.core.replica.Tenure;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.Restorations;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.RestorePlan;
+import io.lhstore.protocol.wire.RestoreStep;
+import io.lhstore.protocol.wire.RestoreStep.Kind;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a bucket through the steps that the table's restore asks for. Each step is the last entry of its tenure, so no
+ * call that began before it is answered after it. A bucket's steps only go forward, however old its leader's table is.
+ */
+final class Restoring {
+    private final Bucket bucket;
+    private final Availability availability;
+    private final Tenure tenure;
+    private final Context context;
+    private final Cells cells;
+    private final Lease lease;
+    private final OracleWatch oracle;
+    private final Gate gate;
+    private boolean leasesOver;
+
+    private boolean searching;
+
+    private @Nullable Kind found;
+
+    Restoring(Bucket bucket, Tenure tenure, Cells cells, Lease lease, OracleWatch oracle, Gate gate) {
+        this.bucket = bucket;
+        this.tenure = tenure;
+        this.cells = cells;
+        this.lease = lease;
+        this.oracle = oracle;
+        this.gate = gate;
+        availability = bucket.availability();
+        context = tenure.context();
+    }
+
+    boolean isIdle() {
+        ClusterJob job = Restorations.running(context.layout.jobs());
+        return !gate.isShut() && (job == null || due(job) == Kind.NONE);
+    }
+
+    /** Proposes the next step, if it can be taken. Returns whether the tenure must end. */
+    boolean step() {
+        ClusterJob job = Restorations.running(context.layout.jobs());
+        Kind kind = job == null ? Kind.NONE : due(job);
+        if (job == null || kind == Kind.NONE) {
+            return gate.isShut();
+        }
+        if (kind == Kind.CLOSED) {
+            kind = close();
+        }
+        if (kind == null) {
+            return false;
+        }
+        cells.proposals.add(
+                new BucketCommand.Step(RestoreStep.newBuilder()
+                        .setRound(job.getRound())
+                        .setKind(kind)
+                        .setTimestamp(job.getRestore().getTimestamp())
+                        .setLost(kind == Kind.CLOSED
+                                && availability.isClosed()
+                                && availability.step().getRound() < job.getId())
+                        .build()),
+                null);
+        return true;
+    }
+
+    /** Whether it is closed for this round, and has all that the round has loaded into it. */
+    boolean isIntactFor(ClusterJob job) {
+        return availability.step().getRound() == job.getRound()
+                && availability.step().getKind() == Kind.CLOSED
+                && bucket.doubt() < job.getRestore().getTimestamp();
+    }
+
+    private Kind due(ClusterJob job) {
+        RestorePlan plan = job.getRestore();
+        RestoreStep last = availability.step();
+        boolean behind = last.getRound() < job.getRound();
+        boolean waiting = last.getRound() == job.getRound() && last.getKind() == Kind.CLOSED;
+        if (!(behind || waiting) || Restorations.ranges(plan).stream().noneMatch(bucket.range()::overlaps)) {
+            return Kind.NONE;
+        }
+        return switch (plan.getPhase()) {
+            case CLOSING -> {
+                boolean mayClose = Restorations.isWhole(plan) || (availability.isClosed() && isWithin(plan));
+                yield waiting ? Kind.NONE : mayClose ? Kind.CLOSED : Kind.OCCUPIED;
+            }
+            case LOADING -> isIntactFor(job) ? Kind.NONE : Kind.SPOILED;
+            case OPENING -> isIntactFor(job) ? Kind.OPENED : Kind.SPOILED;
+            case UNDOING, UNRECOGNIZED -> Kind.RELEASED;
+        };
+    }
+
+    private boolean isWithin(RestorePlan plan) {
+        Range own = bucket.range();
+        return Restorations.ranges(plan).stream()
+                .anyMatch(range -> range.contains(own.first()) && range.contains(own.last()));
+    }
+
+    /** Null until no transaction is at work here, no earlier leader can answer, and it is known whether there is a key. */
+    private @Nullable Kind close() {
+        gate.shut();
+        if (!leasesOver) {
+            if (lease.floor() != 0) {
+                oracle.pass(tenure, lease.floor(), _ -> leasesOver = true);
+            }
+            return null;
+        } else if (availability.isClosed()) {
+            return Kind.CLOSED;
+        } else if (!searching && cells.all().isEmpty()) {
+            searching = true;
+            search(Keys.startOf(bucket.range().first()));
+        }
+        return found;
+    }
+
+    private void search(ByteString from) {
+        long last = bucket.range().last();
+        context.rows.inBulk(
+                (Rows rows) ->
+                        rows.scan(from, ByteString.EMPTY, last, Long.MAX_VALUE, 1, 1, key -> !Notices.isInternal(key)),
+                tenure.whileLasting((Rows.Page page) -> {
+                    ByteString resume = page.resume();
+                    if (!page.versions().isEmpty()) {
+                        found = Kind.OCCUPIED;
+                    } else if (resume == null) {
+                        found = Kind.CLOSED;
+                    } else {
+                        search(resume);
+                    }
+                }));
+    }
+}

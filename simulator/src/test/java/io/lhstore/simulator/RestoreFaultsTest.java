@@ -1,0 +1,245 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.MILLI;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.client.RefusedException;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Restorations;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.ClusterJob.State;
+import io.lhstore.protocol.wire.JobOrder;
+import io.lhstore.protocol.wire.JobProgress;
+import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.protocol.wire.RestorePlan;
+import io.lhstore.protocol.wire.RestorePlan.Phase;
+import io.lhstore.simulator.world.Host;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** A restore against what goes on around it. Where a test does the loading itself, the history hears nothing of it. */
+class RestoreFaultsTest extends Script {
+    private static final RestorePlan PLAN = RestorePlan.newBuilder()
+            .setUrl("backup")
+            .setBackup("backup")
+            .addObservers(ObserverDefinition.newBuilder().setName("index"))
+            .build();
+
+    private final String a = keyIn(0, 2, "a");
+    private final String b = keyIn(1, 2, "b");
+
+    @Test
+    void noKeyIsServedUntilAllAreThere() {
+        start(3, 2);
+        long before = timestamp();
+        assertThat(send(getAt(b, before)).hasValue()).isFalse();
+        ClusterJob job = loading();
+        send(load(job, a));
+        cluster.hosts().forEach(Host::crash);
+        cluster.hosts().forEach(Host::start);
+        awaitRest();
+
+        long during = timestamp();
+        for (Request.Builder request : List.of(getAt(a, during), prewrite(a, during, a, "1"), scan(during))) {
+            Response refusal = await(ask(leader(0), request));
+            assertThat(refusal.getCode()).isEqualTo(Code.RETRY);
+            assertThat(refusal.getDetail()).contains("restore");
+        }
+        send(load(job, b));
+        assertThat(finish(job).getState()).isEqualTo(State.DONE);
+        assertThat(value(a, during)).isEqualTo("loaded");
+        assertThat(value(b, during)).isEqualTo("loaded");
+        assertThat(send(getAt(b, before)).getCode()).isEqualTo(Code.TOO_OLD);
+        assertThat(send(prewrite("new/", before, "new/", "late")).getCode()).isEqualTo(Code.TOO_OLD);
+    }
+
+    @Test
+    void bucketsThatSplitOffAreClosedToo() {
+        start(3, 1);
+        ClusterJob job = loading();
+        for (int i = 0; cluster.layout.buckets() < 2; i++) {
+            send(load(job, "filler" + i + "/", ".".repeat(10_000)));
+            world.run(300 * MILLI);
+        }
+        awaitRest();
+        assertThat(await(ask(leader(1), getAt(b, timestamp()))).getCode()).isEqualTo(Code.RETRY);
+        send(load(job, b));
+        finish(job);
+        assertThat(value(b, timestamp())).isEqualTo("loaded");
+    }
+
+    @Test
+    void aNodeThatWakesAfterTheEndLoadsNothing() {
+        start(3, 2);
+        ClusterJob job = loading();
+        send(load(job, a));
+        finish(job);
+
+        assertThatThrownBy(() -> send(load(job, b))).isInstanceOf(RefusedException.class);
+        assertThat(send(getAt(b, timestamp())).hasValue()).isFalse();
+    }
+
+    @Test
+    void anAbandonedRestoreLeavesNothingAndItsLateOrdersDoNothing() {
+        start(3, 2);
+        ClusterJob job = loading();
+        send(load(job, a));
+        assertThat(cluster.layout.observers().getObserversCount()).isOne();
+        long start = timestamp();
+        Request.Check.Builder abort = Request.Check.newBuilder().setAbort(Request.Check.Abort.ALWAYS);
+        assertThat(send(request(a, start).setCheck(abort)).getCode()).isEqualTo(Code.ROLLED_BACK);
+        order(job, JobOrder.newBuilder().setAbandon(true));
+        assertThat(reach(now -> now.getState() != State.RUNNING).getState()).isEqualTo(State.ABANDONED);
+
+        assertThat(send(prewrite(a, start, a, "late")).getCode())
+                .as("its marker went with the rows")
+                .isEqualTo(Code.TOO_OLD);
+        assertThatThrownBy(() -> send(load(job, b))).isInstanceOf(RefusedException.class);
+        assertThat(submit().getState()).isEqualTo(State.ABANDONED);
+        assertThat(finish(job).getState()).isEqualTo(State.ABANDONED);
+        assertThat(send(scan(timestamp())).getEntriesList()).isEmpty();
+        assertThat(cluster.layout.observers().getObserversCount()).isZero();
+    }
+
+    @Test
+    void aRoundThatStartsOverKeepsNothingOfTheLast() {
+        start(3, 2);
+        ClusterJob first = loading();
+        send(load(first, a));
+        order(first, JobOrder.newBuilder().setStartOver("a file is damaged"));
+        ClusterJob second = reach(
+                now -> now.getRound() > first.getRound() && now.getRestore().getPhase() == Phase.LOADING);
+
+        assertThatThrownBy(() -> send(load(first, a))).isInstanceOf(RefusedException.class);
+        assertThat(order(first, JobOrder.newBuilder().setFinish(JobProgress.getDefaultInstance())))
+                .isEqualTo(second);
+        finish(second);
+        assertThat(send(getAt(a, timestamp())).hasValue()).isFalse();
+    }
+
+    @Test
+    void aCommitThatIsUnderWayRefusesTheRestore() {
+        start(3, 2);
+        long start = timestamp();
+        assertThat(send(prewrite(a, start, a, "written")).getCode()).isEqualTo(Code.OK);
+        submit();
+        world.run(900 * MILLI);
+        assertThat(send(commit(a, start, timestamp())).getCode()).isEqualTo(Code.OK);
+
+        ClusterJob end =
+                reach(now -> now.getState() != State.RUNNING || now.getRestore().getPhase() == Phase.LOADING);
+        assertThat(end.getFailure()).contains("not empty");
+        assertThat(value(a, timestamp())).isEqualTo("written");
+        assertThat(send(getAt(b, start)).getCode()).isEqualTo(Code.OK);
+    }
+
+    @Test
+    void aDeposedLeadersLeaseEndsBelowTheRestoredKeys() {
+        settings = settings.with(Setting.LEASE_MILLIS, 20_000);
+        controlNodes = 3;
+        start(3, 1);
+        Host old = leader(0);
+        for (int i = 0; i < 5; i++) {
+            assertThat(await(ask(old, getAt(a, timestamp()))).getCode()).isEqualTo(Code.OK);
+            world.run(100 * MILLI);
+        }
+        old.clock().setRate(0);
+        Runnable repair = isolate(old.port());
+        ClusterJob job = loading();
+        send(load(job, a));
+        finish(job);
+
+        CompletableFuture<Response> read = ask(old, getAt(a, timestamp()));
+        world.run(100 * MILLI);
+        repair.run();
+        old.clock().setRate(100);
+        assertValueOrRetry(await(read), "loaded");
+    }
+
+    @Test
+    void anotherNodeCarriesItOnWhenTheCarrierDiesAndTheControlLeaderChanges() {
+        start(5, 4);
+        SavedKeys backup = SavedKeys.of("backup", 200, 10);
+        Restorer restorer = new Restorer(cluster, history);
+        restorer.restore(backup, backup.plan(), false, 0, () -> {});
+        Host carrier = cluster.host(reach(job -> job.getCarrier() != 0
+                        && !job.getProgress().getCheckpoint().isEmpty())
+                .getCarrier());
+        carrier.crash();
+        Runnable wake = leader(Groups.CONTROL).pause();
+        seconds(3);
+        wake.run();
+
+        world.await(Simulation.PATIENCE, restorer::unfinished);
+        backup.values().forEach((key, value) -> assertThat(get(key)).isEqualTo(value));
+        carrier.start();
+    }
+
+    private ClusterJob submit() {
+        return order(
+                ClusterJob.getDefaultInstance(),
+                JobOrder.newBuilder()
+                        .setSubmit(ClusterJob.newBuilder().setAttended(true).setRestore(PLAN)));
+    }
+
+    private ClusterJob loading() {
+        submit();
+        ClusterJob job = reach(now -> now.getRestore().getPhase() == Phase.LOADING);
+        world.run(500 * MILLI);
+        return job;
+    }
+
+    private ClusterJob finish(ClusterJob job) {
+        order(job, JobOrder.newBuilder().setFinish(JobProgress.getDefaultInstance()));
+        return reach(now -> now.getState() != State.RUNNING);
+    }
+
+    private ClusterJob reach(Predicate<ClusterJob> wanted) {
+        for (long end = world.now() + Simulation.PATIENCE; ; world.run(20 * MILLI)) {
+            ClusterJob job = order(ClusterJob.getDefaultInstance(), JobOrder.newBuilder());
+            if (job != null && wanted.test(job)) {
+                return job;
+            }
+            assertThat(world.now()).as("the job goes on from %s", job).isLessThan(end);
+        }
+    }
+
+    private ClusterJob order(ClusterJob job, JobOrder.Builder order) {
+        AdminRequest.Builder admin = AdminRequest.newBuilder().setJob(order.setRound(job.getRound()));
+        return Restorations.newest(send(Request.newBuilder().setAdmin(admin)).getJobsList());
+    }
+
+    private String value(String key, long timestamp) {
+        return send(getAt(key, timestamp)).getValue().toStringUtf8();
+    }
+
+    private static Request.Builder scan(long timestamp) {
+        return Request.newBuilder()
+                .setKey(Keys.startOf(0))
+                .setTimestamp(timestamp)
+                .setScan(Request.Scan.getDefaultInstance());
+    }
+
+    private static Request.Builder load(ClusterJob job, String key) {
+        return load(job, key, "loaded");
+    }
+
+    private static Request.Builder load(ClusterJob job, String key, String value) {
+        return request(key, 0)
+                .setLoad(Request.Load.newBuilder()
+                        .setRound(job.getRound())
+                        .addEntries(Response.Entry.newBuilder()
+                                .setKey(Recorded.encode(key))
+                                .setValue(ByteString.copyFromUtf8(value))));
+    }
+}
