@@ -141,7 +141,7 @@ final class NodeServer {
         long period = settings.get(Setting.TICK_MILLIS);
         loop.scheduleWithFixedDelay(() -> loop.guard(tick), period, period, TimeUnit.MILLISECONDS);
 
-        LiveProcess process = new LiveProcess(metrics, network::caller);
+        LiveProcess process = new LiveProcess(metrics, network);
         loop.scheduleWithFixedDelay(process::mark, 0, LiveProcess.MARK_SECONDS, TimeUnit.SECONDS);
         network.whenPeerLost(node::lost);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> handOver(node), "lhstore-leave"));

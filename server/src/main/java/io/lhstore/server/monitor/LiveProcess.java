@@ -2,11 +2,11 @@ package io.lhstore.server.monitor;
 
 import io.lhstore.core.io.Surroundings.Segments;
 import io.lhstore.protocol.wire.Activity;
+import io.lhstore.server.net.NettyNetwork;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBucket;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.LongFunction;
 
 /** Lends a node its process's metrics and its clients' addresses. For the node's own thread. */
 public final class LiveProcess {
@@ -16,14 +16,13 @@ public final class LiveProcess {
     private record Mark(long nanos, double busySeconds) {}
 
     private final Metrics metrics;
-    private final LongFunction<String> callers;
-    private final TcpCounters tcp = new TcpCounters();
+    private final NettyNetwork network;
     private Mark last;
     private Mark beforeLast;
 
-    public LiveProcess(Metrics metrics, LongFunction<String> callers) {
+    public LiveProcess(Metrics metrics, NettyNetwork network) {
         this.metrics = metrics;
-        this.callers = callers;
+        this.network = network;
         last = new Mark(System.nanoTime(), metrics.busySeconds());
         beforeLast = last;
     }
@@ -53,10 +52,10 @@ public final class LiveProcess {
     }
 
     public Segments segments() {
-        return tcp.sinceLastRead();
+        return network.segments();
     }
 
     public String caller(long connection) {
-        return callers.apply(connection);
+        return network.caller(connection);
     }
 }

@@ -38,6 +38,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final Traffic traffic;
     private final Role role;
     private final RequestTimer timer;
+    private final Resends.Meter resends;
 
     @SuppressWarnings("NullAway.Init") // Set when the handler joins its pipeline, before any other call.
     private Channel channel;
@@ -72,6 +73,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         this.network = network;
         this.traffic = traffic;
         this.role = role;
+        this.resends = network.resends.new Meter();
         this.timer = new RequestTimer(requestNanos);
     }
 
@@ -133,6 +135,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             sweepsSinceUse = 0;
         }
         timer.answered(frame);
+        resends.sending(channel, frame.getSerializedSize());
         queue.add(frame, toPeer);
         for (int i = 0; unanswered > 0 && i < frame.getResponsesCount(); i++) {
             unanswered -= frame.getResponses(i).getCode() == Response.Code.PREVIEW ? 0 : 1;

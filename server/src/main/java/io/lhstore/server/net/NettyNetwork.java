@@ -1,6 +1,7 @@
 package io.lhstore.server.net;
 
 import io.lhstore.core.io.Network;
+import io.lhstore.core.io.Surroundings.Segments;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.server.loop.NodeLoop;
@@ -30,6 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class NettyNetwork implements Network {
     private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
 
+    final Resends resends = new Resends();
     private final NodeLoop loop;
     private final NetworkConfig config;
     private final ObjLongConsumer<Request.OperationCase> requestNanos;
@@ -123,6 +125,11 @@ public final class NettyNetwork implements Network {
     public String caller(long connection) {
         Connection open = connections.get(connection);
         return open == null ? "a client that has gone" : open.remoteAddress();
+    }
+
+    /** Of this node's sockets, since the last call. */
+    public Segments segments() {
+        return resends.take();
     }
 
     public Map<String, Long> metrics() {

@@ -1,0 +1,52 @@
+package io.lhstore.server.net;
+
+import io.lhstore.core.io.Surroundings.Segments;
+import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Counts the TCP segments that this node's own sockets had to send again. That shows loss which round trips between nodes
+ * do not: a busy connection repairs a loss at once, while a client's quiet one waits 200 ms for it.
+ */
+final class Resends {
+    private final LongAdder sent = new LongAdder();
+    private final LongAdder resent = new LongAdder();
+    private volatile int period;
+
+    /** Since the last call. From the node's loop. */
+    @SuppressWarnings("NonAtomicVolatileUpdate") // No other thread writes it.
+    Segments take() {
+        period++;
+        return new Segments(sent.sumThenReset(), resent.sumThenReset());
+    }
+
+    /** For one connection, on its thread. It asks the kernel at most once between two calls of {@link #take}. */
+    final class Meter {
+        private int readIn = -1;
+        private long frames;
+        private long bytes;
+        private long resentBefore;
+
+        void sending(Channel channel, int frameBytes) {
+            if (readIn != period && channel instanceof EpollSocketChannel socket && socket.isActive()) {
+                readIn = period;
+                EpollTcpInfo info = socket.tcpInfo();
+                note(info.totalRetrans(), info.sndMss());
+            }
+            frames++;
+            bytes += frameBytes;
+        }
+
+        /** A connection that has stopped working resends again and again, and counts as no worse than losing all. */
+        void note(long resentInAll, long segmentBytes) {
+            long segments = Math.max(frames, bytes / Math.max(1, segmentBytes));
+            sent.add(segments);
+            resent.add(Math.min(segments, resentInAll - resentBefore));
+            resentBefore = resentInAll;
+            frames = 0;
+            bytes = 0;
+        }
+    }
+}
