@@ -83,6 +83,11 @@ final class Cluster {
         host.setWitness(batch -> durability.synced(host.port(), batch));
         host.setSurroundings(new Surroundings() {
             @Override
+            public long busyMicros() {
+                return host.busyMicros();
+            }
+
+            @Override
             public void carry(ClusterJob job) {
                 carrier.accept(host, job);
             }

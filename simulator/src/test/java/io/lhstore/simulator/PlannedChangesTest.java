@@ -2,10 +2,13 @@ package io.lhstore.simulator;
 
 import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member.Role;
+import io.lhstore.protocol.wire.Request;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Latency;
@@ -45,6 +48,28 @@ class PlannedChangesTest extends Script {
 
         assertThat(counter("forwards_two")).isPositive();
         assertThat(counter("forwards_refused_third")).isZero();
+    }
+
+    @Test
+    void aNodeThatIsDownIsNotRemovedWhileADrainCountsOnIt() {
+        replicas = 1;
+        start(3, 1);
+        Host spare = cluster.add(Role.ANY);
+        awaitRest();
+        Host drained = cluster.hosts().get(2);
+        seconds(10);
+        Runnable cure = new Limps(cluster).slander(spare);
+        seconds(3);
+        drain(drained);
+        spare.crash();
+        seconds(8);
+        cure.run();
+
+        assertThatThrownBy(() -> send(
+                        Request.newBuilder().setAdmin(AdminRequest.newBuilder().setRemove(id(spare)))))
+                .hasMessageContaining("add a node first");
+        spare.start();
+        eventually("the drain ends", () -> drained.inspect().getReplicasCount() == 0);
     }
 
     private void askAnyNode(Dice dice, long timestamp) {

@@ -48,6 +48,10 @@ final class Facts {
         if (placement != null && Groups.isBucket(fact.getGroup())) {
             safePoint.hear(fact, placement);
             plan.hearLeader(placement, reporter);
+            Move move = plan.moves().get(fact.getGroup());
+            if (move != null) {
+                move.hear(fact, plan.now());
+            }
             if (fact.getLevel() == placement.getLevel()) {
                 plan.measure(placement, fact.getBytes());
             }

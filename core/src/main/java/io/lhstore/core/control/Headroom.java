@@ -23,6 +23,11 @@ final class Headroom {
         busy += (reported - busy) / reports;
     }
 
+    /** A single report is too noisy to act on. */
+    boolean isKnown() {
+        return reports > REPORTS / 2;
+    }
+
     /** The share of the time. */
     double busy() {
         return busy;

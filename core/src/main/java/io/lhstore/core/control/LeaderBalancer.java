@@ -23,6 +23,9 @@ final class LeaderBalancer {
     /** Of the mean share. A node that is busy even with this has another reason, such as one hot bucket. */
     private static final double LEAST_SHARE = 0.25;
 
+    /** Of a node's leaders. Takers may put hand-overs off, and the giver must not go on shedding because it is still busy. */
+    private static final double MOST_PENDING = 0.1;
+
     private static final int SAMPLE = 64;
     private static final int HANDOVERS_PER_NODE = 2;
     /** Every node and client is sent each changed entry twice. */
@@ -99,7 +102,9 @@ final class LeaderBalancer {
 
     /** The bucket that has been in place for longest goes first, so a hot one is not passed on and on. */
     private @Nullable HandOver forHeadroom(NodeLoad giver) {
-        if (giver.headroom.busy() <= BUSY || !anyNear(giver, host -> hasMoreHeadroom(host, giver, 0))) {
+        if (giver.headroom.busy() <= BUSY
+                || giver.handingOver > giver.leaders * MOST_PENDING
+                || !anyNear(giver, host -> hasMoreHeadroom(host, giver, 0))) {
             return null;
         }
         HandOver best = null;
@@ -118,10 +123,8 @@ final class LeaderBalancer {
     }
 
     private static boolean hasMoreHeadroom(NodeLoad taker, NodeLoad giver, double share) {
-        return taker.fit()
-                && !taker.overloaded
+        return mayTake(taker)
                 && !taker.warming
-                && taker.share > 0
                 && taker.headroom.busyWith(share) + MARGIN < giver.headroom.busyWith(-share);
     }
 
@@ -146,7 +149,11 @@ final class LeaderBalancer {
     }
 
     private static boolean isCalm(NodeLoad taker, double share) {
-        return taker.fit() && !taker.overloaded && taker.share > 0 && taker.headroom.busyWith(share) < CALM;
+        return mayTake(taker) && taker.headroom.busyWith(share) < CALM;
+    }
+
+    private static boolean mayTake(NodeLoad taker) {
+        return taker.fit() && !taker.overloaded && taker.share > 0 && taker.headroom.isKnown();
     }
 
     private boolean over(NodeLoad host) {

@@ -61,6 +61,8 @@ final class NodeLoad {
     double leaderShare;
     int movesIn;
     int movesOut;
+    /** The hand-overs from it that have been ordered and not yet reported. */
+    int handingOver;
 
     NodeLoad(Member member, Settings settings) {
         this.id = member.getId();

@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * here, which keeps each host's load current without a scan.
  */
 final class Plan {
-    /** A move under way, and the node that is expected to send its snapshots. */
-    record Move(long orderedAt, NodeLoad sender, List<NodeLoad> newcomers) {}
-
     private final Layout layout;
     private final Roster roster;
     private final Map<Integer, Placement> draft = new TreeMap<>();
@@ -251,6 +248,7 @@ final class Plan {
 
     private static void occupy(Move move, int sign) {
         move.sender().movesOut += move.newcomers().isEmpty() ? 0 : sign;
+        move.sender().handingOver += move.newcomers().isEmpty() ? sign : 0;
         move.newcomers().forEach(host -> host.movesIn += sign);
     }
 }

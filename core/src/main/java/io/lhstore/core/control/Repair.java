@@ -6,9 +6,7 @@ import io.lhstore.protocol.wire.Placement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -24,15 +22,10 @@ final class Repair {
     /** A snapshot may share its sender's and its receiver's rate limits with this many others. */
     private static final int SNAPSHOT_SLOWDOWN = 32;
 
-    private static final int MOST_DOUBLINGS = 8;
-
     private final Plan plan;
     private final Roster roster;
     private final Placer placer;
     private final Settings settings;
-
-    /** A snapshot carries history that a bucket's size leaves out, so each overdue move doubles the next one's time. */
-    private final Map<Integer, Integer> doublings = new HashMap<>();
 
     private int inspected = -1;
 
@@ -44,7 +37,6 @@ final class Repair {
     }
 
     void order() {
-        doublings.keySet().retainAll(plan.moves().keySet());
         List.copyOf(plan.moves().keySet()).forEach(this::watch);
         for (NodeLoad host : roster.all()) {
             if (!host.keepsBuckets()) {
@@ -83,14 +75,14 @@ final class Repair {
         }
     }
 
-    /** Gives a move another target if it cannot finish, or has taken too long. */
+    /** Gives a move another target if it cannot finish, or has stopped getting anywhere. */
     private void watch(int bucket) {
-        Plan.Move move = Objects.requireNonNull(plan.moves().get(bucket));
+        Move move = Objects.requireNonNull(plan.moves().get(bucket));
         Placement placement = plan.get(bucket);
         List<NodeLoad> target = plan.hosts(placement);
         long patience = settings.get(Setting.MOVE_PATIENCE_MILLIS)
                 + plan.bytes(bucket) * SNAPSHOT_SLOWDOWN * 1000 / settings.get(Setting.SNAPSHOT_BYTES_PER_SECOND);
-        boolean overdue = plan.now() - move.orderedAt() > patience << doublings.getOrDefault(bucket, 0);
+        boolean overdue = move.isOverdue(plan.now(), patience);
         Predicate<NodeLoad> sound =
                 host -> move.newcomers().contains(host) ? host.takesBuckets() && !overdue : host.keepsBuckets();
         // A drain waits for the move to end: a second change of home without the barrier could cost a third forward.
@@ -102,7 +94,6 @@ final class Repair {
             return;
         }
         if (overdue && NodeLoad.majorityLive(roster.get(placement.getReplicasList()))) {
-            doublings.merge(bucket, 1, (before, one) -> Math.min(MOST_DOUBLINGS, before + one));
             move.newcomers().forEach(host -> host.shun(plan.now() + 2 * patience));
         }
         int replicas = plan.parameters().getReplicas();

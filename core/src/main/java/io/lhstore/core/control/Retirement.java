@@ -82,8 +82,8 @@ final class Retirement {
 
     private @Nullable String shortage(NodeLoad leaving) {
         List<Placement> held = new ArrayList<>(held(leaving));
-        if (leaving.live && !leaving.retired()) {
-            // Even if it is empty, the drains under way count on it.
+        if (!leaving.retired()) {
+            // Even if it is empty, or down for now, the drains under way count on it.
             roster.all().stream()
                     .filter(host -> host.retired() && !host.removed())
                     .forEach(host -> held.addAll(held(host)));

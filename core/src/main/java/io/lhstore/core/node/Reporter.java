@@ -236,12 +236,14 @@ final class Reporter {
 
     private GroupFact fact(Replica replica, Machine machine) {
         LogPoint applied = replica.raft().appliedPoint();
-        GroupFact.Builder fact = GroupFact.newBuilder();
+        GroupFact.Builder fact = GroupFact.newBuilder().setGroup(replica.group());
+        if (applied.getConfiguration().getLearnersCount() > 0) {
+            replicas.describeCopies(fact);
+        }
         if (machine instanceof Bucket bucket && Restorations.running(context.layout.jobs()) != null) {
             fact.setRestore(bucket.availability().step());
         }
-        return fact.setGroup(replica.group())
-                .setLevel(machine.level())
+        return fact.setLevel(machine.level())
                 .setConfiguration(applied.getConfiguration())
                 .setConfigIndex(applied.getConfigurationIndex())
                 .setBytes(replica.bytes())

@@ -8,6 +8,7 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.Checkpoint;
+import io.lhstore.protocol.wire.GroupFact;
 import io.lhstore.protocol.wire.LogRecord;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.RaftState;
@@ -182,6 +183,11 @@ public final class Replicas {
         receiver.receive(from, part, diskFull);
     }
 
+    /** Adds how far the group's snapshots have got. */
+    public void describeCopies(GroupFact.Builder fact) {
+        sender.describe(fact);
+    }
+
     public void receive(SnapshotAck ack) {
         sender.acknowledged(ack);
     }
@@ -225,7 +231,7 @@ public final class Replicas {
 
     /** The node is about to stop: it hands over what it leads, and is given nothing more. */
     public void leave() {
-        context.peers.noteGone(context.self());
+        context.peers.noteLeaving(context.self(), context.now());
         handingOverAt = context.now();
     }
 
@@ -239,7 +245,6 @@ public final class Replicas {
 
     /** That node's process seems to have ended. */
     public void lose(int node) {
-        context.peers.noteGone(node);
         replaceLeadersOn(node);
     }
 

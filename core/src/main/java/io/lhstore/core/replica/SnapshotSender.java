@@ -8,6 +8,7 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.GroupFact;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.SnapshotAck;
 import io.lhstore.protocol.wire.SnapshotPart;
@@ -78,6 +79,15 @@ final class SnapshotSender {
 
     boolean isSending(Replica replica) {
         return transfers.stream().anyMatch(transfer -> transfer.replica == replica);
+    }
+
+    void describe(GroupFact.Builder fact) {
+        for (Transfer transfer : transfers) {
+            if (transfer.destination.group == fact.getGroup()) {
+                fact.setCopiedBytes(fact.getCopiedBytes() + transfer.bytesSent);
+            }
+        }
+        fact.setCopyWaits(waiting.keySet().stream().anyMatch(destination -> destination.group == fact.getGroup()));
     }
 
     void acknowledged(SnapshotAck ack) {

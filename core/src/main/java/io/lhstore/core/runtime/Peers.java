@@ -3,10 +3,12 @@ package io.lhstore.core.runtime;
 import io.lhstore.protocol.wire.Frame;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 
-/** What this node has lately seen of the others. All of it is a hint. */
+/** What this node has lately seen of the others, and of itself where a method says so. All of it is a hint. */
 public final class Peers {
     private static final long MEMORY_MILLIS = 3000;
 
@@ -15,12 +17,31 @@ public final class Peers {
     /** How long a flag of a frame counts for, unless a later frame repeats it. */
     private static final long FLAG_MILLIS = 300;
 
-    private final Int2LongMap heardAt = new Int2LongOpenHashMap();
-    private final Int2LongMap suspectUntil = new Int2LongOpenHashMap();
-    private final Int2LongMap lastWordsUntil = new Int2LongOpenHashMap();
-    private final Int2LongMap strainedUntil = new Int2LongOpenHashMap();
+    /** Any frame makes a peer present or leaving again. */
+    private enum State {
+        PRESENT,
+        /** It did not answer. */
+        SILENT,
+        /** It says that its process is about to end. */
+        LEAVING,
+        /** Its connection was reset, or it fell silent while leaving. */
+        ENDED
+    }
+
+    private static final class Peer {
+        State state = State.PRESENT;
+        long since;
+        long heardAt;
+        long strainedUntil;
+
+        void enter(State next, long now) {
+            state = next;
+            since = now;
+        }
+    }
+
+    private final Int2ObjectMap<Peer> peers = new Int2ObjectOpenHashMap<>();
     private final IntSet full = new IntOpenHashSet();
-    private final IntSet gone = new IntOpenHashSet();
     private final Int2LongMap lockCutoff = new Int2LongOpenHashMap();
     private long oldestView;
 
@@ -35,19 +56,15 @@ public final class Peers {
 
     public void heard(Frame frame, long now) {
         int node = frame.getFrom();
+        Peer peer = peer(node);
+        peer.heardAt = now;
         if (frame.getStrained()) {
-            strainedUntil.put(node, now + FLAG_MILLIS);
+            peer.strainedUntil = now + FLAG_MILLIS;
         }
-        heardAt.put(node, now);
-        if (now >= lastWordsUntil.get(node)) {
-            suspectUntil.remove(node);
+        if (peer.state != State.ENDED || now - peer.since >= LAST_WORDS_MILLIS) {
+            peer.enter(frame.getLeaving() ? State.LEAVING : State.PRESENT, now);
         }
         noteLocks(node, frame.getLockCutoff());
-        if (frame.getLeaving()) {
-            gone.add(node);
-        } else {
-            gone.remove(node);
-        }
         if (frame.getDiskFull()) {
             full.add(node);
         } else {
@@ -70,36 +87,38 @@ public final class Peers {
     }
 
     public long heardAt(int node) {
-        return heardAt.get(node);
+        return peer(node).heardAt;
     }
 
     /** It did not answer: try others first for a while. */
     public void suspect(int node, long now) {
-        suspectUntil.put(node, now + MEMORY_MILLIS);
+        peer(node).enter(isGone(node) ? State.ENDED : State.SILENT, now);
     }
 
     /** As {@link #suspect}, for a node whose process seems to have ended. */
     public void suspectDead(int node, long now) {
-        suspect(node, now);
-        lastWordsUntil.put(node, now + LAST_WORDS_MILLIS);
+        peer(node).enter(State.ENDED, now);
     }
 
+    /** Of this node itself. */
+    public void noteLeaving(int node, long now) {
+        peer(node).enter(State.LEAVING, now);
+    }
+
+    /** Whether others should be asked first. */
     public boolean isSuspect(int node, long now) {
-        return now < suspectUntil.get(node);
+        Peer peer = peer(node);
+        return (peer.state == State.SILENT || peer.state == State.ENDED) && now - peer.since < MEMORY_MILLIS;
     }
 
-    /** Its process is about to end, or seems to have. Also of this node itself. */
-    public void noteGone(int node) {
-        gone.add(node);
-    }
-
-    /** Until it is heard from again, with no word of leaving. */
+    /** Whether its process is about to end, or seems to have. Also of this node itself. */
     public boolean isGone(int node) {
-        return gone.contains(node);
+        State state = peer(node).state;
+        return state == State.LEAVING || state == State.ENDED;
     }
 
     public boolean isStrained(int node, long now) {
-        return now < strainedUntil.get(node);
+        return now < peer(node).strainedUntil;
     }
 
     public boolean anyFull() {
@@ -108,5 +127,9 @@ public final class Peers {
 
     public boolean isFull(int node, long now) {
         return full.contains(node) && now - heardAt(node) < MEMORY_MILLIS;
+    }
+
+    private Peer peer(int node) {
+        return peers.computeIfAbsent(node, _ -> new Peer());
     }
 }
