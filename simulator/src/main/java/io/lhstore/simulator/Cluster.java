@@ -101,6 +101,15 @@ final class Cluster {
         carrier = process;
     }
 
+    /** Starts a second process as that node, on an empty disk. The address leads to it, but it is none of the hosts. */
+    Host twin(Host older) {
+        older.expectTwin();
+        Host twin = new Host(world, wires, older.self(), this::seeds, settings, hardware.get());
+        twin.setWitness(batch -> durability.synced(twin.port(), batch));
+        twin.start();
+        return twin;
+    }
+
     void watchRows(Consumer<RowChange> witness) {
         rowWitness = witness;
     }
