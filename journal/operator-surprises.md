@@ -34,3 +34,9 @@ received. After 60 idle seconds it has long passed, and one lost probe ended the
 | Set the timeout only while data is sent | Chosen. Two system calls for each burst of use, and none while a connection stays busy. |
 
 The test checks the socket's options. It does not drop packets.
+
+## Holds
+
+A hold ended by the time of day, so a clock that jumped ahead ended all of them. Counting ticks mends that only until a node with such a
+clock takes over. So the time that is left goes into the table every 10 s, as that of maintenance does. It is a hint that an older leader
+keeps or drops without harm, and needs no feature level.

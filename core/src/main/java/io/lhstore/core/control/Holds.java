@@ -19,8 +19,8 @@ final class Holds {
     /** Every delta of the table carries them all. */
     private static final int MOST = 100;
 
-    /** The table is corrected once the time of day has moved this far against the ticks. */
-    private static final long DRIFT_MILLIS = 10_000;
+    /** The time that is left goes into the table this often. A change of leader makes a hold up to so much longer. */
+    private static final long COUNTDOWN_MILLIS = 10_000;
 
     /** By the node's own time. */
     private final Map<String, Long> ends = new HashMap<>();
@@ -47,14 +47,19 @@ final class Holds {
     }
 
     void expire(long now, long wallMillis) {
-        holds.forEach(hold -> ends.putIfAbsent(hold.getName(), now + hold.getUntilMillis() - wallMillis));
+        holds.forEach(hold -> ends.putIfAbsent(
+                hold.getName(),
+                now + (hold.getLeftMillis() > 0 ? hold.getLeftMillis() : hold.getUntilMillis() - wallMillis)));
         ends.values().removeIf(end -> end <= now);
         holds.removeIf(hold -> !ends.containsKey(hold.getName()));
         holds.replaceAll(hold -> {
-            long until = wallMillis + Objects.requireNonNull(ends.get(hold.getName())) - now;
-            return Math.abs(until - hold.getUntilMillis()) < DRIFT_MILLIS
+            long left = Objects.requireNonNull(ends.get(hold.getName())) - now;
+            return hold.getLeftMillis() > 0 && hold.getLeftMillis() - left < COUNTDOWN_MILLIS
                     ? hold
-                    : hold.toBuilder().setUntilMillis(until).build();
+                    : hold.toBuilder()
+                            .setLeftMillis(left)
+                            .setUntilMillis(wallMillis + left)
+                            .build();
         });
     }
 
@@ -86,6 +91,7 @@ final class Holds {
                 .setName(order.getName())
                 .setTimestamp(held == null ? order.getTimestamp() : held.getTimestamp())
                 .setUntilMillis(wallMillis + order.getMillis())
+                .setLeftMillis(order.getMillis())
                 .build());
         holds.sort(Comparator.comparingLong(NamedHold::getTimestamp));
         return null;

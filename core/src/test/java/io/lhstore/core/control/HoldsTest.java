@@ -25,8 +25,8 @@ class HoldsTest {
 
     @Test
     void aHoldLastsItsTimeWhereverTheClockJumps() {
-        holds.expire(1000, NOON + 24 * HOUR);
-        assertThat(holds.all().getFirst().getUntilMillis()).isEqualTo(NOON + 25 * HOUR - 1000);
+        holds.expire(10_000, NOON + 24 * HOUR);
+        assertThat(holds.all().getFirst().getUntilMillis()).isEqualTo(NOON + 25 * HOUR - 10_000);
         holds.expire(HOUR - 1, NOON - HOUR);
         assertThat(holds.limit(100)).isEqualTo(7);
         holds.expire(HOUR, NOON - HOUR);
@@ -34,8 +34,8 @@ class HoldsTest {
     }
 
     @Test
-    void aNewLeaderGoesOnWithWhatIsLeft() {
-        holds.expire(HOUR / 2, NOON + 24 * HOUR);
+    void aNewLeaderGoesOnWithWhatIsLeftWhateverItsClockSays() {
+        holds.expire(HOUR / 2, NOON + HOUR / 2);
         Holds next = new Holds(holds.all(), () -> 0);
         next.expire(5, NOON + 24 * HOUR);
         next.expire(HOUR / 2, NOON + 24 * HOUR);
