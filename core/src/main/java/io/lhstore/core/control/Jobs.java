@@ -60,7 +60,8 @@ final class Jobs {
         if (wanted.getPlanCase() == ClusterJob.PlanCase.PLAN_NOT_SET) {
             return "this node does not know that kind of job";
         }
-        if (jobs.stream().anyMatch(job -> job.getState() == State.RUNNING && kind(job) == kind(wanted))) {
+        if (jobs.stream()
+                .anyMatch(job -> job.getState() == State.RUNNING && kind(job).equals(kind(wanted)))) {
             return null;
         }
         String objection = kind(wanted).admit(wanted);
@@ -69,7 +70,8 @@ final class Jobs {
             jobs.add(wanted.setId(id).setRound(id).setState(State.RUNNING));
             List<ClusterJob.Builder> ended =
                     jobs.stream().filter(job -> job.getState() != State.RUNNING).toList();
-            jobs.removeAll(ended.subList(0, Math.max(0, ended.size() - ENDED_KEPT)));
+            ended.subList(0, Math.max(0, ended.size() - ENDED_KEPT))
+                    .forEach(old -> jobs.removeIf(job -> job.getId() == old.getId()));
         }
         return objection;
     }

@@ -314,7 +314,7 @@ public final class Replicas {
             case DISCARD -> replica.discard();
             case EMPTIED -> replica.setEmptied(record.getEmptied());
             case CHANGE_NOT_SET -> {}
-            case TABLE, SAFE_POINT -> throw new IllegalArgumentException("not about a replica");
+            case TABLE, SAFE_POINT, LINEAGE, START -> throw new IllegalArgumentException("not about a replica");
         }
     }
 
