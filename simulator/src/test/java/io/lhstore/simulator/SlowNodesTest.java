@@ -216,6 +216,24 @@ class SlowNodesTest extends Script {
     }
 
     @Test
+    void aNodeThatStaysSlowIsReplacedAndIsFilledAgainOnceItIsWell() {
+        settings = settings.with(Setting.REPAIR_MILLIS, 1000);
+        startLoad(6);
+        Host slow = cluster.hosts().getLast();
+        Runnable cure = limps.slowDisk(slow, 90 * MILLI);
+        seconds(9);
+        assertThat(impaired()).containsExactly(id(slow));
+        assertThat(member(slow).getLost()).isFalse();
+
+        eventually("it holds nothing", () -> slow.inspect().getReplicasCount() == 0);
+        seconds(10);
+        assertThat(slow.inspect().getReplicasCount()).isZero();
+
+        cure.run();
+        eventually("it leads again", () -> slow.inspect().getLeaderCount() > 0);
+    }
+
+    @Test
     void clientsLeaveASlowRelay() {
         relays = 2;
         startLoad(5);

@@ -33,8 +33,8 @@ final class SlowNodes {
     private static final int SLOW_SCORE = 4 * BAD_WINDOW;
     /** Load can explain the lateness of a node that is this busy, unless the usual node is not even a third as busy. */
     private static final double SATURATED = 0.75;
-    /** For the hand-overs, and the queue that had built up. */
-    private static final int WINDOWS_FOR_RELIEF = 2;
+    /** The longest that a relieved node may take over its hand-overs. It is judged only after them. */
+    private static final int WINDOWS_FOR_RELIEF = 7;
 
     private static final int MOST_DOUBLINGS = 6;
     /** A slow node gets this many times the grace period of a silent one, since its replicas still count. */
@@ -48,6 +48,7 @@ final class SlowNodes {
         Evidence window = new Evidence();
         int score;
         long relievedAt;
+        boolean handingOver;
         long setAsideAt;
         /** When it last had the score of a slow node. */
         long slowAt;
@@ -142,7 +143,9 @@ final class SlowNodes {
         for (Case node : heard.stream()
                 .sorted(Comparator.comparingDouble(Case::lateness).reversed())
                 .toList()) {
-            if (node.host.overloaded && now - node.relievedAt < (WINDOWS_FOR_RELIEF + 1) * windowMillis) {
+            if (node.handingOver) {
+                node.handingOver =
+                        node.host.handingOver > 0 && now - node.relievedAt < WINDOWS_FOR_RELIEF * windowMillis;
                 continue;
             }
             int points = hopeless && !node.host.isSlow() ? -1 : points(node, limit);
@@ -184,6 +187,7 @@ final class SlowNodes {
         LOG.info("Node {} is overloaded, and gives up most of its leaders: {}", node.host.id, node.window);
         node.host.overloaded = true;
         node.relievedAt = now;
+        node.handingOver = true;
         node.score = 0;
     }
 

@@ -1,0 +1,87 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.MILLI;
+import static io.lhstore.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.wire.Impairment;
+import io.lhstore.simulator.world.Dice;
+import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Processor;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Sound machines of unequal speed, under reads of random keys. They are all slow, so that little load keeps them busy. */
+class HeadroomTest extends Script {
+    private static final int NODES = 8;
+    private static final int SHARE = 32;
+    private static final double USUAL_SPEED = 0.1;
+
+    private List<Host> nodes;
+    private boolean stopped;
+
+    private void startWithOneAt(double speed) {
+        controlNodes = 3;
+        start(NODES, NODES * SHARE);
+        IntStream.range(0, 100).forEach(i -> get("warm" + i + "/"));
+        seconds(15);
+        nodes = cluster.hosts().subList(controlNodes, controlNodes + NODES);
+        for (Host host : nodes) {
+            host.runOn(new Processor(world.newDice(), USUAL_SPEED * (host.equals(nodes.getFirst()) ? speed : 1), 0));
+        }
+        read(world.newDice(), timestamp());
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Only the load matters.
+    private void read(Dice dice, long timestamp) {
+        if (!stopped) {
+            var request = getAt("k" + dice.nextInt(100_000) + "/", timestamp).build();
+            on(someone, () -> someone.engine.call(null, request, 30_000));
+            world.after(dice.nextLong(2 * MILLI / 3), () -> read(dice, timestamp));
+        }
+    }
+
+    /** For each node, over so many seconds, in which none may be set aside. */
+    private List<Double> busy(int seconds) {
+        List<Long> before = nodes.stream().map(Host::busyMicros).toList();
+        for (int i = 0; i < seconds; i++) {
+            seconds(1);
+            assertThat(cluster.layout.members()).allMatch(member -> member.getImpairment() == Impairment.UNIMPAIRED);
+        }
+        return nodes.stream()
+                .map(host -> (host.busyMicros() - before.get(nodes.indexOf(host))) / (double) (seconds * SECOND))
+                .toList();
+    }
+
+    @Test
+    void aMachineOfHalfTheSpeedLeadsLessUntilTheLoadEnds() {
+        startWithOneAt(0.5);
+        assertThat(busy(2).getFirst()).isGreaterThan(0.85);
+        busy(12);
+
+        long transfers = counter("leader_transfers");
+        Host control = leader(Groups.CONTROL);
+        control.crash();
+        control.start();
+        List<Double> busy = busy(10);
+        assertThat(busy.getFirst()).isLessThan(busy.getLast() + 0.15);
+        assertThat(counter("leader_transfers") - transfers)
+                .as("nothing flaps, not even under a new control leader")
+                .isLessThan(5);
+
+        stopped = true;
+        eventually("it has its share again", () -> nodes.getFirst().inspect().getLeaderCount() >= SHARE - 1);
+        assertThat(counter("forwards_refused_third")).isZero();
+    }
+
+    @Test
+    void aSaturatedMachineIsRelievedAndNotCalledSlow() {
+        startWithOneAt(0.28);
+        busy(10);
+
+        assertThat(busy(2).getFirst()).isLessThan(0.9);
+        stopped = true;
+    }
+}
