@@ -3,21 +3,16 @@ package io.lhstore.cli;
 import io.lhstore.bench.ClusterOptions;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.cli.text.Escapes;
-import io.lhstore.client.RefusedException;
+import io.lhstore.client.Key;
 import io.lhstore.client.Store;
-import io.lhstore.client.admin.Admin;
 import io.lhstore.client.admin.Casualty;
 import io.lhstore.client.admin.Loss;
 import io.lhstore.client.admin.Recovery;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.Timestamps;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -28,123 +23,144 @@ import picocli.CommandLine.Option;
 /** {@code lhstore recover}. */
 @Command(
         name = "recover",
-        description = "Show what has lost a majority for good and what recovery would risk, or recover it.",
-        footer = {"  lhstore recover", "  lhstore recover --accept-loss --backup s3://backups/monday"})
+        description = "Show what giving up some nodes' disks would cost, or give them up and recover.",
+        footer = {
+            "  lhstore recover --lost 2,5",
+            "  lhstore recover --lost 2,5 --accept-loss --backup s3://backups/monday",
+            "  lhstore recover --open-empty"
+        })
 final class RecoverCommand implements Callable<Integer> {
     @Option(
+            names = "--lost",
+            paramLabel = "ID",
+            split = ",",
+            description =
+                    "The nodes whose disks are gone for good: those that are down, and those that came back empty.")
+    List<Integer> lost = new ArrayList<>();
+
+    @Option(
             names = "--accept-loss",
-            description = "Rebuild the groups from their survivors, and give up their nodes that are down. Commits that"
-                    + " only the lost disks held are gone for good.")
+            description =
+                    "Give up those disks, and rebuild their groups from the survivors. Commits that only they held"
+                            + " are gone for good. Without --lost, join the last recovery.")
     boolean acceptLoss;
 
     @Option(
             names = "--backup",
             paramLabel = "PLACE",
-            description = "Fill the buckets that have no survivor from this backup. Without it they start empty.")
+            description = "Fill the buckets that have no survivor from this backup. They serve no keys until then.")
     @Nullable
     String backup;
 
     @Option(
-            names = "--range",
-            paramLabel = "FIRST-LAST",
-            split = ",",
-            description = "Fill these hash ranges too, as an earlier run printed them.")
-    List<String> ranges = new ArrayList<>();
+            names = "--skip-unavailable",
+            description = "Use the backup even if it left out some of those buckets' keys, which are then gone.")
+    boolean skipUnavailable;
+
+    @Option(
+            names = "--open-empty",
+            description = "Open the buckets that have no survivor without their data. They can't be filled after that.")
+    boolean openEmpty;
 
     @Mixin
     final ClusterOptions cluster = new ClusterOptions();
 
     @Override
     public Integer call() {
-        if (backup != null ? !acceptLoss : !ranges.isEmpty()) {
-            throw new BadInputException("--range needs --backup, and --backup needs --accept-loss");
+        if (backup != null ? !acceptLoss || openEmpty : skipUnavailable) {
+            throw new BadInputException(
+                    "--skip-unavailable needs --backup, which needs --accept-loss and excludes --open-empty");
         }
-        List<Range> unfilled =
-                new ArrayList<>(ranges.stream().map(RecoverCommand::parse).toList());
+        if (openEmpty && !acceptLoss && !lost.isEmpty()) {
+            throw new BadInputException("--open-empty with --lost needs --accept-loss");
+        }
         try (Store store = cluster.connect()) {
-            if (!acceptLoss) {
-                return show(store.admin().recovery());
-            }
-            try {
-                recover(store.admin(), unfilled);
-                if (backup != null && !unfilled.isEmpty()) {
-                    long keys = BackupCommands.backupsAt(backup, store)
-                            .refill(BackupCommands.urlOf(backup), unfilled)
-                            .keys();
-                    unfilled.clear();
-                    System.out.printf("%,d keys were loaded from the backup%n", keys);
-                }
-            } finally {
-                if (!unfilled.isEmpty()) {
-                    System.out.println("buckets with no survivor are empty: fill them with `lhstore recover"
-                            + " --accept-loss --backup PLACE --range "
-                            + unfilled.stream().map(RecoverCommand::text).collect(Collectors.joining(",")) + "`");
-                }
-            }
-            return Exit.DONE;
+            return acceptLoss || openEmpty ? recover(store) : show(store);
         }
     }
 
-    private static Range parse(String range) {
-        if (!range.matches("\\p{XDigit}{16}-\\p{XDigit}{16}")) {
-            throw new BadInputException(range + " is not a hash range: two numbers of 16 hex digits, with a dash");
+    private int show(Store store) {
+        Recovery recovery = store.admin().recovery();
+        Recovery.Plan plan =
+                recovery.plan(lost.isEmpty() ? recovery.suspects() : lost).orElse(null);
+        if (plan == null || plan.isDone()) {
+            System.out.println("no group has lost a majority");
+            if (plan != null) {
+                print(plan.losses());
+                report(plan);
+            }
+            return explain(store.admin().restores().awaiting());
         }
-        return new Range(HexFormat.fromHexDigitsToLong(range, 0, 16), HexFormat.fromHexDigitsToLong(range, 17, 33));
+        print(plan.losses());
+        System.out.println(
+                plan.hasBegun()
+                        ? "\n" + plan + ". To wait for it, run `lhstore recover --accept-loss`."
+                        : "\nNothing was changed. If a node that is down or a lost disk can be brought back, do that"
+                                + " instead: it loses nothing. Otherwise run `lhstore recover --lost "
+                                + nodes(plan.lost()) + " --accept-loss`.");
+        return Exit.CHECK_FAILED;
+    }
+
+    private int recover(Store store) {
+        Recovery recovery = store.admin().recovery();
+        Recovery.Plan plan = (lost.isEmpty() ? recovery.last() : recovery.plan(lost)).orElse(null);
+        if (lost.isEmpty() && (plan == null || plan.isDone()) && acceptLoss) {
+            List<Integer> suspects = recovery.suspects();
+            if (recovery.plan(suspects).filter(next -> !next.hasBegun()).isPresent()) {
+                throw new BadInputException("name the nodes whose disks are gone for good, as in --lost "
+                        + nodes(suspects) + ". Without --accept-loss, that shows what it would cost");
+            }
+        }
+        if (plan == null) {
+            System.out.println("no group has lost a majority");
+        } else if (acceptLoss || !plan.isDone()) {
+            carryOut(store, recovery, plan);
+        }
+        return explain(Refill.run(store, backup, openEmpty, skipUnavailable));
+    }
+
+    private void carryOut(Store store, Recovery recovery, Recovery.Plan plan) {
+        List<Range> bare = plan.losses().stream()
+                .filter(loss -> loss.survivor() == 0 && Groups.isBucket(loss.group()))
+                .map(loss -> Range.of(loss.group(), loss.level()))
+                .toList();
+        if (backup != null && !plan.hasBegun()) {
+            Refill.check(store, backup, skipUnavailable, bare);
+        }
+        print(plan.losses());
+        recovery.begin(plan);
+        if (!plan.isDone()) {
+            System.out.printf("recovery %x is recorded, and goes on even if this command is stopped%n", plan.id());
+        }
+        Recovery.Plan done = recovery.await(plan, System.out::println);
+        if (!done.losses().equals(plan.losses())) {
+            print(done.losses());
+        }
+        report(done);
+    }
+
+    private static void report(Recovery.Plan done) {
+        System.out.printf("%,d groups were rebuilt%n", done.losses().size());
+        done.givenUp()
+                .forEach(node -> System.out.printf(
+                        "node %d is given up: use an empty folder if its machine comes back%n", node));
+        done.casualties().forEach(RecoverCommand::print);
+        System.out.println("no transaction is left undecided");
+    }
+
+    private static int explain(List<Range> awaiting) {
+        if (awaiting.isEmpty()) {
+            return Exit.DONE;
+        }
+        System.out.println("these hash ranges had no survivor, and serve no keys: "
+                + awaiting.stream().map(RecoverCommand::text).collect(Collectors.joining(", "))
+                + ". Fill them with `lhstore recover --accept-loss --backup PLACE`, or open them without their data"
+                + " with `lhstore recover --open-empty`");
+        return Exit.CHECK_FAILED;
     }
 
     private static String text(Range range) {
         return "%016x-%016x".formatted(range.first(), range.last());
-    }
-
-    private static int show(Recovery recovery) {
-        List<Loss> losses = recovery.losses();
-        if (!losses.isEmpty()) {
-            print(losses);
-            System.out.println(
-                    "\nNothing was changed. If a node that is down or a lost disk can be brought back, do that"
-                            + " instead: it loses nothing. Otherwise run `lhstore recover --accept-loss`.");
-            return Exit.CHECK_FAILED;
-        }
-        System.out.println("no group has lost a majority");
-        int undecided = recovery.undecided();
-        if (undecided > 0) {
-            System.out.printf(
-                    "%,d transactions hold locks though their outcome is lost: run `lhstore recover --accept-loss`%n",
-                    undecided);
-        }
-        return undecided > 0 ? Exit.CHECK_FAILED : Exit.DONE;
-    }
-
-    private static void recover(Admin admin, List<Range> unfilled) {
-        Recovery recovery = admin.recovery();
-        List<Loss> losses = new ArrayList<>();
-        try {
-            recovery.rebuild(losses::add);
-        } finally {
-            losses.stream()
-                    .filter(loss -> loss.survivor() == 0 && Groups.isBucket(loss.group()))
-                    .forEach(loss -> unfilled.add(Range.of(loss.group(), loss.level())));
-            if (!losses.isEmpty()) {
-                print(losses);
-            }
-        }
-        System.out.printf("%,d groups were rebuilt, and every group serves%n", losses.size());
-        Set<Integer> down = new TreeSet<>();
-        losses.forEach(loss -> down.addAll(loss.down()));
-        down.forEach(node -> giveUp(admin, node));
-        recovery.settle(RecoverCommand::print);
-        System.out.println("no transaction is left undecided");
-    }
-
-    private static void giveUp(Admin admin, int node) {
-        try {
-            admin.beginRemoval(node);
-            System.out.printf("node %d is given up: use an empty folder if its machine comes back%n", node);
-        } catch (RefusedException e) {
-            System.out.printf(
-                    "node %d can't be removed yet (%s), but its replicas of the rebuilt groups are void%n",
-                    node, e.getMessage());
-        }
     }
 
     private static void print(List<Loss> losses) {
@@ -166,22 +182,26 @@ final class RecoverCommand implements Callable<Integer> {
         if (!Groups.isBucket(loss.group())) {
             return "no data";
         }
-        return loss.newest() == 0
-                ? "all its keys"
-                : "writes since " + Instant.ofEpochMilli(Timestamps.millis(loss.newest()));
+        if (loss.survivor() == 0) {
+            return "all its keys";
+        }
+        return loss.sinceMillis() == 0 ? "any write" : "writes since " + Instant.ofEpochMilli(loss.sinceMillis());
     }
 
     private static String nodes(List<Integer> ids) {
         return ids.isEmpty() ? "-" : ids.stream().sorted().map(String::valueOf).collect(Collectors.joining(","));
     }
 
+    private static String text(Key key) {
+        return "(" + Escapes.escape(key.row()) + ", " + Escapes.escape(key.column()) + ")";
+    }
+
     private static void print(Casualty casualty) {
         System.out.printf(
-                "the transaction that started at %d, with the primary (%s, %s) and %,d locked keys, %s%n",
+                "the transaction that started at %d, with the primary %s and locks on %s, %s%n",
                 casualty.start(),
-                Escapes.escape(casualty.primary().row()),
-                Escapes.escape(casualty.primary().column()),
-                casualty.locked().size(),
+                text(casualty.primary()),
+                casualty.locked().stream().map(RecoverCommand::text).collect(Collectors.joining(" ")),
                 switch (casualty.fate()) {
                     case COMPLETED -> "had committed, and is completed";
                     case TORN -> "is TORN: it had committed, and its write of the primary is lost";

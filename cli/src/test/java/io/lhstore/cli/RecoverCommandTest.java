@@ -55,7 +55,7 @@ class RecoverCommandTest {
                 .contains("writes since", "Nothing was changed");
         assertThat(cli.run("status").ok()).contains("a majority is lost", "lhstore recover");
 
-        assertThat(cli.run("recover", "--accept-loss").ok()).contains("6 groups were rebuilt");
+        assertThat(cli.run("recover", "--lost", "1,2", "--accept-loss").ok()).contains("6 groups were rebuilt");
         assertThat(cli.run("scan").ok()).isEqualTo(before);
         try (var store = cluster.builder().connect()) {
             store.admin().awaitHealthy();
@@ -73,17 +73,15 @@ class RecoverCommandTest {
         Files.move(cluster.data(3), folder.resolve("lost"));
         cluster.start(3);
 
-        Cli.Result mistyped = cli.run("recover", "--accept-loss", "--backup", "absent");
-        assertThat(mistyped.code()).isEqualTo(2);
-        assertThat(mistyped.out()).contains("none", "all its keys", "buckets with no survivor are empty");
-        assertThat(cli.run("scan").ok().length()).isLessThan(before.length());
+        cli.run("recover", "--accept-loss").fails(2, "--lost 3");
+        cli.run("recover", "--lost", "3", "--accept-loss", "--backup", "absent").fails(2);
+        Cli.Result bare = cli.run("recover", "--lost", "3", "--accept-loss");
+        assertThat(bare.code()).isEqualTo(1);
+        assertThat(bare.out()).contains("none", "all its keys", "had no survivor, and serve no keys");
+        assertThat(cli.run("scan", "--timeout", "2s").code()).isEqualTo(3);
 
-        String ranges = mistyped.out().replaceAll("(?s).*--range (.*)`.*", "$1");
-        cli.run("recover", "--accept-loss", "--backup", "saved", "--range", ranges)
-                .ok();
+        cli.run("recover", "--lost", "3", "--accept-loss", "--backup", "saved").ok();
         assertThat(cli.run("scan").ok()).isEqualTo(before);
-        cli.run("recover", "--accept-loss", "--backup", "saved", "--range", "7-9")
-                .fails(2, "not a hash range");
     }
 
     @Test
@@ -93,16 +91,16 @@ class RecoverCommandTest {
         cluster.kill(1);
         cluster.kill(2);
 
-        assertThat(cli.run("recover", "--accept-loss").ok()).contains("node 1 is given up", "node 2 is given up");
+        assertThat(cli.run("recover", "--lost", "1,2", "--accept-loss").ok())
+                .contains("node 1 is given up", "node 2 is given up");
         cli.run("put", "key1", "new").ok();
-        cli.run("node", "remove", "1").ok();
         try {
             cluster.start(1);
         } catch (IllegalStateException e) {
-            assertThat(e).hasMessageContaining("removed");
+            assertThat(e).hasMessageContaining("empty data folder");
         }
         cluster.running(1).ifPresent(process -> process.onExit().join());
-        assertThat(cluster.log(1)).content().contains("was removed from its cluster");
+        assertThat(cluster.log(1)).content().contains("use an empty data folder to rejoin");
         assertThat(cli.run("get", "key1").ok()).isEqualTo("new\n");
     }
 }

@@ -6,6 +6,7 @@ import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.Placement;
+import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Table;
 import java.util.Arrays;
 import java.util.Collection;
@@ -33,6 +34,11 @@ public final class Layout {
     /** By id: a version no older than the member's last change. */
     private long[] memberVersions = new long[0];
 
+    /** Apart from the header, since it is too large for every delta. */
+    private RecoveryPlan recovery = RecoveryPlan.getDefaultInstance();
+
+    private long recoveryVersion;
+
     private Placements placements = new Placements(1);
     private final Map<Long, Table> deltas = new HashMap<>();
 
@@ -50,10 +56,15 @@ public final class Layout {
         header = table.toBuilder()
                 .clearSince()
                 .clearMembers()
+                .clearRecovery()
                 .clearPlacements()
                 .clearPackedPlacements()
                 .build();
         deltas.clear();
+        if (table.hasRecovery()) {
+            recovery = table.getRecovery();
+            recoveryVersion = table.getVersion();
+        }
         for (Member member : table.getMembersList()) {
             members.put(member.getId(), member);
             if (memberVersions.length <= member.getId()) {
@@ -99,6 +110,9 @@ public final class Layout {
             if (memberVersions[id] > version) {
                 delta.addMembers(members.get(id));
             }
+        }
+        if (page == 0 && recoveryVersion > version) {
+            delta.setRecovery(recovery);
         }
         return delta.setNextPage(placements.addNewerThan(version, page, plain, most, delta));
     }
@@ -146,6 +160,11 @@ public final class Layout {
     /** Oldest first. */
     public List<ClusterJob> jobs() {
         return header.getJobsList();
+    }
+
+    /** See {@link RecoveryPlans}. */
+    public RecoveryPlan recovery() {
+        return recovery;
     }
 
     public Parameters parameters() {

@@ -43,8 +43,9 @@ public enum Operation {
     INIT(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::none),
     ERRAND(Target.NODE, Stage.OTHER, Access.ADMIN, 2, Validation::none),
     // At level 1, since a cluster that has lost a majority can't finish an upgrade.
-    REBUILD(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::rebuild),
-    FIND_COMMITS(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::none),
+    RECOVER(Target.CONTROL, Stage.OTHER, Access.ADMIN, 1, Validation::recover),
+    REBUILD_CONTROL(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::rebuildControl),
+    RECOVERY_REPORT(Target.CONTROL, Stage.OTHER, Access.ADMIN, 1, Validation::fromNodesOnly),
     ADOPT(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::none),
     TRUST(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::none),
 
@@ -133,8 +134,9 @@ public enum Operation {
             case ADOPT -> ADOPT;
             case DEFINE_OBSERVER -> DEFINE_OBSERVER;
             case DROP_OBSERVER -> DROP_OBSERVER;
-            case REBUILD -> REBUILD;
-            case FIND_COMMITS -> FIND_COMMITS;
+            case RECOVER -> RECOVER;
+            case REBUILD_CONTROL -> REBUILD_CONTROL;
+            case RECOVERY_REPORT -> RECOVERY_REPORT;
             case ADVANCE_ORACLE -> ADVANCE_ORACLE;
             case HOLD -> admin.getHold().getName().isEmpty() ? LIST_HOLDS : HOLD;
             case ERRAND -> ERRAND;

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.HoldOrder;
 import io.lhstore.protocol.wire.ObserverDefinition;
-import io.lhstore.protocol.wire.Rebuild;
 import io.lhstore.protocol.wire.RequestOrBuilder;
 import io.lhstore.protocol.wire.Response;
 import java.time.Duration;
@@ -75,21 +74,16 @@ final class Validation {
         return millis >= 0 && millis <= Duration.ofDays(3653).toMillis();
     }
 
-    static @Nullable String rebuild(RequestOrBuilder request) {
-        Rebuild order = request.getAdmin().getRebuild();
-        boolean valid = isTimestamp(order.getTimestamp())
-                && order.getGeneration() > 0
-                && order.getGeneration() <= Generations.LAST
-                && order.getGroupsList().stream().allMatch(Validation::isGroup);
-        return valid ? null : "the timestamp, the generation or a group is out of range";
+    static @Nullable String recover(RequestOrBuilder request) {
+        return RecoveryPlans.problem(request.getAdmin().getRecover());
     }
 
-    private static boolean isGroup(Rebuild.Group group) {
-        int level = group.getLevel();
-        return level >= 0
-                && level < Integer.SIZE - 1
-                && group.getGroup() >= Groups.ORACLE
-                && group.getGroup() < 1 << level;
+    static @Nullable String rebuildControl(RequestOrBuilder request) {
+        return RecoveryPlans.problem(request.getAdmin().getRebuildControl());
+    }
+
+    static String fromNodesOnly(RequestOrBuilder request) {
+        return "only nodes send this";
     }
 
     static @Nullable String askBacklog(RequestOrBuilder request) {

@@ -3,6 +3,7 @@ package io.lhstore.simulator;
 import static io.lhstore.simulator.world.World.MILLI;
 
 import io.lhstore.checker.History;
+import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Casualty;
 import io.lhstore.client.admin.Loss;
 import io.lhstore.client.admin.Recovery;
@@ -12,12 +13,12 @@ import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
-import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Violation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +26,13 @@ import org.jspecify.annotations.Nullable;
 /** An operator who runs the production {@link Recovery}. Its calls run the world until they are done. */
 final class Rescuer implements Recovery.Link {
     private static final long TIMEOUT_MILLIS = 30_000;
+    private static final long LOOK_MILLIS = 3000;
     private static final int KEYS_AFTERWARDS = 40;
 
     final List<Loss> rebuilt = new ArrayList<>();
     final List<Casualty> casualties = new ArrayList<>();
+
+    final Recovery recovery;
 
     private final Cluster cluster;
     private final History history = new History();
@@ -36,24 +40,31 @@ final class Rescuer implements Recovery.Link {
 
     Rescuer(Cluster cluster) {
         this.cluster = cluster;
+        recovery = new Recovery(this, cluster.world.newDice());
         client = new Client(cluster, history, "rescuer" + cluster.world.now(), Options.DEFAULT);
     }
 
+    /** Gives up the nodes that are down or emptied. */
     void recover() {
+        recover(recovery.suspects());
+    }
+
+    void recover(List<Integer> lost) {
+        recovery.plan(lost).ifPresent(plan -> {
+            begin(plan);
+            await(plan);
+        });
+    }
+
+    void begin(Recovery.Plan plan) {
         cluster.expectLoneReplicas();
-        Recovery recovery = new Recovery(this);
-        Runnable command = () -> {
-            recovery.rebuild(rebuilt::add);
-            recovery.settle(casualties::add);
-        };
-        int running = cluster.running().size();
-        try {
-            command.run();
-        } catch (CompletionException e) {
-            // With the control group back, a removal can finish, and the node stop under a question.
-            Violation.unless(cluster.running().size() < running, e::toString);
-            command.run();
-        }
+        recovery.begin(plan);
+    }
+
+    void await(Recovery.Plan plan) {
+        Recovery.Plan done = recovery.await(plan, stage -> {});
+        rebuilt.addAll(done.losses());
+        casualties.addAll(done.casualties());
         cluster.world.count("groups rebuilt", rebuilt.size());
         casualties.forEach(casualty -> cluster.world.count("recovered transactions " + casualty.fate(), 1));
     }
@@ -76,16 +87,19 @@ final class Rescuer implements Recovery.Link {
     public Recovery.View look(Request.Inspect what) {
         List<NodeInfo> nodes = new ArrayList<>();
         Layout layout = new Layout();
-        for (Host host : cluster.running()) {
-            String address = host.self().getAddress();
-            Request.Builder request = Request.newBuilder();
-            NodeInfo node =
-                    await(ask(address, request.setInspect(what).build())).getInfo();
-            nodes.add(node);
+        Request.Builder request = Request.newBuilder().setInspect(what);
+        Map<String, CompletableFuture<Response>> answers = new TreeMap<>();
+        cluster.addresses().forEach(address -> answers.put(address, askBriefly(address, request.build())));
+        answers.forEach((address, answer) -> {
+            NodeInfo node = finish(answer).getInfo();
             if (node.getTableVersion() > layout.version()) {
                 request.setFetchTable(Request.FetchTable.getDefaultInstance());
-                layout.apply(await(ask(address, request.build())).getTable());
+                layout.apply(finish(askBriefly(address, request.build())).getTable());
             }
+            nodes.add(node);
+        });
+        if (layout.version() == 0) {
+            throw new UnavailableException("no node answers");
         }
         nodes.removeIf(node -> {
             Member member = layout.member(node.getMember().getId());
@@ -94,14 +108,17 @@ final class Rescuer implements Recovery.Link {
         return new Recovery.View(layout, nodes);
     }
 
-    @Override
-    public CompletableFuture<Response> ask(@Nullable String address, Request request) {
-        return on(() -> client.engine.call(address, request, TIMEOUT_MILLIS));
+    /** Silence is an empty answer. */
+    private CompletableFuture<Response> askBriefly(String address, Request request) {
+        return cluster.host(address).isUp()
+                ? on(() -> client.engine.call(address, request, LOOK_MILLIS))
+                        .exceptionally(_ -> Response.getDefaultInstance())
+                : CompletableFuture.completedFuture(Response.getDefaultInstance());
     }
 
     @Override
-    public Response await(CompletableFuture<Response> answer) {
-        return finish(answer);
+    public Response ask(@Nullable String address, Request request) {
+        return finish(on(() -> client.engine.call(address, request, TIMEOUT_MILLIS)));
     }
 
     @Override

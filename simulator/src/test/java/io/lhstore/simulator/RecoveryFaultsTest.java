@@ -2,15 +2,21 @@ package io.lhstore.simulator;
 
 import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Casualty;
 import io.lhstore.client.admin.Loss;
 import io.lhstore.client.admin.Recovery;
 import io.lhstore.client.engine.Backlogs;
 import io.lhstore.core.runtime.Messages;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Generations;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Command;
@@ -20,12 +26,16 @@ import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
-import io.lhstore.protocol.wire.Rebuild;
+import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.World;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,26 +56,43 @@ class RecoveryFaultsTest extends Script {
 
     @ParameterizedTest(name = "the machines are gone: {0}")
     @ValueSource(booleans = {false, true})
-    void aCurrentSurvivorLosesNothingNotEvenWhatItDidNotKnowToBeCommitted(boolean gone) {
+    void aCurrentSurvivorLosesNothing(boolean gone) {
         startWith(5, 1);
-        String key = "k/";
-        long start = timestamp();
-        send(prewrite(key, start, key, "last"));
-        Hold<RaftMessage> news = hold(RaftMessage.class, message -> message.getEntriesCount() == 0)
-                .to(survivor.port());
-        Runnable reconnect = isolate(doomed.getLast().port());
-        assertThat(send(commit(key, start, timestamp())).getCode()).isEqualTo(Code.OK);
+        put("k/", "last");
+        seconds(1);
         doomed.forEach(gone ? Host::destroy : Script::restartEmpty);
-        news.stopCatching();
-        reconnect.run();
         seconds(5);
 
         long began = world.now();
         Rescuer rescuer = recover();
-        assertThat(peek(key)).isEqualTo("last");
+        assertThat(get("k/")).isEqualTo("last");
         assertThat(world.now() - began).isLessThan(10 * SECOND);
         assertThat(rescuer.rebuilt).extracting(Loss::group, Loss::survivor).containsExactly(tuple(0, id(survivor)));
         assertThat(rescuer.casualties).isEmpty();
+    }
+
+    @Test
+    void whatTheSurvivorDidNotKnowToBeCommittedIsKeptOnProof() {
+        startWith(8, BUCKETS);
+        String primary = keyIn(0, BUCKETS, "p");
+        String other = keyIn(safeBucket(), BUCKETS, "other");
+        long start = timestamp();
+        Hold<RaftMessage> news = hold(
+                        RaftMessage.class, message -> message.getGroup() == 0 && message.getEntriesCount() == 0)
+                .to(survivor.port());
+        send(prewrite(other, start, primary, "last"));
+        send(prewrite(primary, start, primary, "last"));
+        Hold<RaftMessage> third = hold(RaftMessage.class, message -> message.getGroup() == 0)
+                .to(doomed.getLast().port());
+        long commit = timestamp();
+        assertThat(send(commit(primary, start, commit)).getCode()).isEqualTo(Code.OK);
+        doomed.forEach(Host::destroy);
+        send(secondaryCommit(other, start, commit));
+        news.stopCatching();
+        third.stopCatching();
+
+        assertThat(recover().casualties).extracting(Casualty::fate).containsExactly(Casualty.Fate.COMPLETED);
+        assertThat(peek(primary)).isEqualTo("last");
     }
 
     @Test
@@ -73,10 +100,7 @@ class RecoveryFaultsTest extends Script {
         startWith(3, 1);
         List<String> keys =
                 IntStream.range(0, 4).mapToObj(i -> keyIn(i, 4, "k")).toList();
-        ObserverDefinition.Builder observer =
-                ObserverDefinition.newBuilder().setName("all").setColumnPrefix(ByteString.EMPTY);
-        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setDefineObserver(observer)));
-        seconds(2);
+        observeAll();
         keys.forEach(key -> put(key, key));
         seconds(1);
         survivor.crash();
@@ -125,13 +149,13 @@ class RecoveryFaultsTest extends Script {
     }
 
     @Test
-    void aBucketWithNoSurvivorStartsEmpty() {
+    void aBucketWithNoSurvivorIsUnavailableAndNotEmpty() {
         startWith(3, 1);
         doomed.forEach(Script::restartEmpty);
         restartEmpty(survivor);
 
         assertThat(recover().rebuilt).extracting(Loss::survivor).containsExactly(0);
-        put("k/", "new");
+        assertThat(await(ask(leader(0), getAt("k/", timestamp()))).getDetail()).contains("has lost its data");
     }
 
     @ParameterizedTest(name = "the survivor has the primary's lock: {0}")
@@ -150,16 +174,10 @@ class RecoveryFaultsTest extends Script {
         survivor.crash();
         long commit = timestamp();
         send(commit(primary, start, commit));
-        Request.Builder secondary = commit(committed, start, commit);
-        secondary.getCommitBuilder().setSecondary(true);
-        send(secondary);
+        send(secondaryCommit(committed, start, commit));
         doomed.forEach(Script::restartEmpty);
         survivor.start();
 
-        cluster.expectLoneReplicas();
-        new Recovery(new Rescuer(cluster)).rebuild(loss -> {});
-        seconds(10);
-        assertThat(send(check(primary, start)).getCode()).isEqualTo(Code.TOO_OLD);
         assertThat(recover().casualties)
                 .extracting(Casualty::fate, Casualty::commit)
                 .containsExactly(tuple(hasLock ? Casualty.Fate.COMPLETED : Casualty.Fate.TORN, commit));
@@ -220,8 +238,7 @@ class RecoveryFaultsTest extends Script {
     @Test
     void theControlGroupAndTheOracleAreRebuiltFromTheBucketsAndTheirOldNodesAreShutOut() {
         start(3, 4);
-        long ahead = timestamp() + Timestamps.ofMillis(3_600_000);
-        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setAdvanceOracle(ahead)));
+        long ahead = advanceAnHour();
         put("k/", "kept");
         List<Host> dedicated = cluster.hosts().subList(0, 3);
         dedicated.forEach(Host::crash);
@@ -231,10 +248,6 @@ class RecoveryFaultsTest extends Script {
         assertThat(get("k/")).isEqualTo("kept");
         growTo(5);
 
-        for (Host host : dedicated) {
-            send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setRemove(id(host))));
-        }
-        seconds(5);
         dedicated.forEach(Host::start);
         eventually("they stop", () -> dedicated.stream().noneMatch(Host::isUp));
     }
@@ -242,16 +255,365 @@ class RecoveryFaultsTest extends Script {
     @Test
     void aGroupThatHasALeaderIsNotRebuilt() {
         startWith(3, 1);
-        Rebuild.Builder order = Rebuild.newBuilder().setGeneration(1).setTimestamp(timestamp());
-        order.addGroupsBuilder().setGroup(0);
+        put("k/", "kept");
+        seconds(1);
+        doomed.forEach(Host::crash);
+        List<Disk> kept = doomed.stream().map(Host::disk).toList();
+        doomed.forEach(Script::restartEmpty);
+        Rescuer rescuer = new Rescuer(cluster);
+        Recovery.Plan plan = plan(rescuer);
+        for (Host host : doomed) {
+            host.crash();
+            host.replaceDisk(kept.get(doomed.indexOf(host)));
+            host.start();
+        }
+        awaitRest();
 
-        assertThat(await(ask(
-                                survivor,
-                                Request.newBuilder()
-                                        .setAdmin(AdminRequest.newBuilder().setRebuild(order))))
-                        .getDetail())
-                .contains("bucket 0 is not lost");
-        assertThat(recover().rebuilt).isEmpty();
+        rescuer.begin(plan);
+        rescuer.await(plan);
+        assertThat(Generations.of(replica(survivor, 0).orElseThrow().getLastIndex()))
+                .isZero();
+        assertThat(get("k/")).isEqualTo("kept");
+    }
+
+    @Test
+    void aPageOfTheLedgerIsNoProofOfACommit() {
+        startWith(8, BUCKETS);
+        observeAll();
+        String observed = keyIn(safeBucket(), BUCKETS, "observed");
+        String locked = keyIn(0, BUCKETS, "locked");
+        long earlier = timestamp();
+        long start = timestamp();
+        send(prewrite(observed, earlier, observed, "v"));
+        send(commit(observed, earlier, start + 1));
+        ByteString notice = Notices.notice("all", Recorded.encode(observed));
+        long run = timestamp() + 1;
+        Request.Builder clear = Request.newBuilder().setKey(notice).setTimestamp(run);
+        assertThat(send(clear.setPrewrite(Request.Prewrite.newBuilder().setPrimary(notice)))
+                        .getCode())
+                .isEqualTo(Code.OK);
+        send(clear.setCommit(Request.Commit.newBuilder().setCommit(run + 1)));
+        send(prewrite(locked, start, locked, "half"));
+        world.run(SECOND / 5);
+        doomed.forEach(Host::destroy);
+
+        assertThat(recover().casualties).extracting(Casualty::fate).containsExactly(Casualty.Fate.ROLLED_BACK);
+        assertThat(peek(locked)).isEmpty();
+    }
+
+    @Test
+    void aSilentSurvivorIsNotTakenForLost() {
+        startWith(5, 1);
+        put("k/", "kept");
+        seconds(1);
+        doomed.forEach(Host::destroy);
+        survivor.crash();
+
+        assertThatThrownBy(() -> plan(new Rescuer(cluster)))
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContaining("node " + id(survivor) + " does not answer");
+        survivor.start();
+        recover();
+        assertThat(get("k/")).isEqualTo("kept");
+    }
+
+    @Test
+    void aNodeThatHasItsDiskCannotBeNamedAsLost() {
+        startWith(5, 1);
+        doomed.forEach(Host::destroy);
+        List<Integer> all = cluster.layout.replicas(0);
+
+        assertThatThrownBy(() -> new Rescuer(cluster).recover(all))
+                .isInstanceOf(RefusedException.class)
+                .hasMessageContaining("node " + id(survivor) + " answers");
+        recover();
+    }
+
+    @Test
+    void aSurvivorThatIsNoLongerAsShownIsNotRebuiltFrom() {
+        startWith(5, 1);
+        Disk old = survivor.disk().copy();
+        put("k/", "kept");
+        seconds(1);
+        doomed.forEach(Host::destroy);
+        Rescuer rescuer = new Rescuer(cluster);
+        Recovery.Plan plan = plan(rescuer);
+        survivor.crash();
+        Disk current = survivor.disk();
+        survivor.replaceDisk(old);
+        survivor.start();
+
+        rescuer.begin(plan);
+        assertThatThrownBy(() -> rescuer.await(plan)).hasMessageContaining("stands still");
+        survivor.crash();
+        survivor.replaceDisk(current);
+        survivor.start();
+        rescuer.await(plan);
+        assertThat(get("k/")).isEqualTo("kept");
+    }
+
+    @ParameterizedTest(name = "the control group is lost too: {0}")
+    @ValueSource(booleans = {false, true})
+    void theClusterCarriesOnWithoutTheCommandThroughACrashAtEveryStage(boolean controlLost) {
+        startWith(5, 1);
+        put("k/", "kept");
+        long start = timestamp();
+        send(prewrite("locked/", start, "locked/", "v"));
+        world.run(SECOND / 5);
+        doomed.forEach(Host::destroy);
+        if (controlLost) {
+            cluster.hosts().subList(0, 3).forEach(Host::destroy);
+        }
+        Rescuer rescuer = new Rescuer(cluster);
+        List<Integer> lost = rescuer.recovery.suspects();
+        Recovery.Plan plan = rescuer.recovery.plan(lost).orElseThrow();
+        Set<Integer> crashedAt = new HashSet<>();
+        cluster.wires.tap((from, to, frame) -> {
+            for (PeerMessage message : frame.getPeerList()) {
+                RecoveryPlan told = message.getDirective().getTable().getRecovery();
+                if (told.hasLineage() && crashedAt.add(told.getStep())) {
+                    world.after(
+                            World.MILLI,
+                            () -> List.of(from, survivor.port()).forEach(port -> {
+                                ((Host) port.endpoint()).crash();
+                                ((Host) port.endpoint()).start();
+                            }));
+                }
+            }
+            return frame;
+        });
+
+        rescuer.begin(plan);
+        eventually("it is done", () -> cluster.layout.recovery().getStage() == RecoveryPlan.Stage.DONE);
+        assertThat(crashedAt).hasSizeGreaterThan(4);
+        assertThat(get("k/")).isEqualTo("kept");
+        Recovery.Plan joined = new Rescuer(cluster).recovery.plan(lost).orElseThrow();
+        assertThat(joined.id()).isEqualTo(plan.id());
+        assertThat(joined.casualties()).extracting(Casualty::start).containsExactly(start);
+    }
+
+    @Test
+    void aRepeatedCommandJoinsAndALatePlanIsRefused() {
+        startWith(5, 1);
+        doomed.forEach(Host::destroy);
+        Rescuer rescuer = new Rescuer(cluster);
+        Recovery.Plan late = plan(rescuer);
+        Recovery.Plan plan = plan(rescuer);
+        Hold<Request> reports =
+                hold(Request.class, request -> request.getAdmin().hasRecoveryReport());
+        rescuer.begin(plan);
+
+        assertThat(plan(rescuer).id()).isEqualTo(plan.id());
+        assertThatThrownBy(() -> rescuer.begin(late)).hasMessageContaining("another recovery has begun");
+        reports.stopCatching();
+        rescuer.await(plan);
+    }
+
+    @Test
+    void aLateReportFinishesNoLaterStep() {
+        startWith(5, 1);
+        doomed.forEach(Host::destroy);
+        Rescuer rescuer = new Rescuer(cluster);
+        Recovery.Plan plan = plan(rescuer);
+        List<Runnable> echoes = new ArrayList<>();
+        cluster.wires.tap((from, to, frame) -> {
+            if (echoes.isEmpty()
+                    && frame.getRequestsList().stream()
+                            .anyMatch(request ->
+                                    request.getAdmin().getRecoveryReport().getRangesCount() > 0)) {
+                echoes.add(() -> cluster.wires.inject(from, to, frame));
+                world.after(1, survivor::crash);
+            }
+            return frame;
+        });
+        rescuer.begin(plan);
+        eventually("it is sealed", () -> cluster.layout.recovery().getStage() == RecoveryPlan.Stage.REBUILDING);
+
+        List.copyOf(echoes).forEach(Runnable::run);
+        seconds(2);
+        assertThat(cluster.layout.recovery().getStage()).isEqualTo(RecoveryPlan.Stage.REBUILDING);
+        survivor.start();
+        rescuer.await(plan);
+    }
+
+    @Test
+    void aRebuiltBucketRefusesTheSnapshotsThatItCannotVouchFor() {
+        startWith(5, 1);
+        survivor.crash();
+        commitAlone("k/", "lost");
+        long snapshot = timestamp();
+        assertThat(send(getAt("k/", snapshot)).getValue().toStringUtf8()).isEqualTo("lost");
+        doomed.forEach(Host::destroy);
+        survivor.start();
+
+        recover();
+        assertThat(send(getAt("k/", snapshot)).getCode()).isEqualTo(Code.TOO_OLD);
+    }
+
+    @Test
+    void theOracleResumesAboveASnapshotThatWasOnlyReadEvenAfterARestart() {
+        start(3, 1);
+        long snapshot = advanceAnHour();
+        send(getAt("k/", snapshot));
+        seconds(1);
+        cluster.hosts().subList(0, 3).forEach(Host::destroy);
+        cluster.running().forEach(host -> {
+            host.crash();
+            host.start();
+        });
+
+        recover();
+        assertThat(timestamp()).isGreaterThan(snapshot);
+    }
+
+    @Test
+    void thePeriodInDoubtHoldsALostWriteThoughTimestampsRunAhead() {
+        startWith(5, 1);
+        advanceAnHour();
+        long before = survivor.clock().wallMillis();
+        seconds(1);
+        commitAlone("early/", "kept");
+        seconds(1);
+        survivor.crash();
+        commitAlone("k/", "lost");
+        long acknowledged = survivor.clock().wallMillis();
+        doomed.forEach(Host::destroy);
+        survivor.start();
+
+        assertThat(recover().rebuilt.getFirst().sinceMillis()).isBetween(before, acknowledged);
+        assertThat(peek("k/")).isEmpty();
+    }
+
+    @Test
+    void aCommitThatWasOverruledDoesNotComeBack() {
+        startWithTheLeaderSurviving();
+        String key = keyIn(0, BUCKETS, "k");
+        long start = timestamp();
+        send(prewrite(key, start, key, "overruled"));
+        long commit = timestamp();
+        Runnable reconnect = isolate(survivor.port());
+        var unused = ask(survivor, commit(key, start, commit));
+        assertThat(send(check(key, start)).getCode()).isEqualTo(Code.ROLLED_BACK);
+        doomed.forEach(Host::destroy);
+        reconnect.run();
+
+        assertThat(recover().casualties).extracting(Casualty::fate).containsExactly(Casualty.Fate.ROLLED_BACK);
+        assertThat(peek(key)).isEmpty();
+    }
+
+    @Test
+    void aRollbackThatWasOverruledTearsNothingEvenBehindALaterLockAndARestart() {
+        startWithTheLeaderSurviving();
+        String primary = keyIn(0, BUCKETS, "p");
+        String other = keyIn(safeBucket(), BUCKETS, "other");
+        long rival = timestamp();
+        long start = timestamp();
+        List.of(primary, other).forEach(key -> send(prewrite(key, start, primary, "v")));
+        long commit = timestamp();
+        Runnable reconnect = isolate(survivor.port());
+        var unused = List.of(
+                ask(survivor, check(primary, start)), ask(survivor, prewrite(primary, rival, primary, "rival")));
+        Request.Builder renew = request(primary, start).setRenew(Request.Renew.getDefaultInstance());
+        send(renew);
+        assertThat(send(commit(primary, start, commit)).getCode()).isEqualTo(Code.OK);
+        send(secondaryCommit(other, start, commit));
+        doomed.forEach(Host::destroy);
+        reconnect.run();
+
+        assertThat(recover().casualties)
+                .extracting(Casualty::start, Casualty::fate)
+                .containsExactly(tuple(rival, Casualty.Fate.ROLLED_BACK), tuple(start, Casualty.Fate.COMPLETED));
+        survivor.crash();
+        survivor.start();
+        assertThat(peek(primary)).isEqualTo("v");
+    }
+
+    @Test
+    void aTransactionThatLostALockCannotCommitAfterwards() {
+        settings = settings.with(Setting.LOCK_EXPIRY_MILLIS, 600_000);
+        startWith(8, BUCKETS);
+        String primary = keyIn(safeBucket(), BUCKETS, "p");
+        survivor.crash();
+        long start = timestamp();
+        List.of(primary, keyIn(0, BUCKETS, "lost")).forEach(key -> send(prewrite(key, start, primary, "v")));
+        doomed.forEach(Host::destroy);
+        survivor.start();
+        trustAll();
+        Rescuer rescuer = new Rescuer(cluster);
+        Recovery.Plan plan = plan(rescuer);
+        rescuer.begin(plan);
+
+        eventually("the bucket is rebuilt", () -> cluster.leader(0).isPresent());
+        assertThat(send(commit(primary, start, timestamp())).getCode()).isEqualTo(Code.ROLLED_BACK);
+        rescuer.await(plan);
+    }
+
+    @Test
+    void aSecondaryCommitThatComesAfterTheSearchTearsNothing() {
+        startWith(8, BUCKETS);
+        String primary = keyIn(0, BUCKETS, "p");
+        String other = keyIn(safeBucket(), BUCKETS, "other");
+        long start = timestamp();
+        List.of(primary, other).forEach(key -> send(prewrite(key, start, primary, "v")));
+        world.run(SECOND / 5);
+        survivor.crash();
+        long commit = timestamp();
+        send(commit(primary, start, commit));
+        doomed.forEach(Host::destroy);
+        survivor.start();
+        trustAll();
+        Rescuer rescuer = new Rescuer(cluster);
+        Recovery.Plan plan = plan(rescuer);
+        Hold<PeerMessage> verdict = hold(
+                PeerMessage.class,
+                message -> message.getDirective().getTable().getRecovery().getStage() == RecoveryPlan.Stage.SETTLING);
+        rescuer.begin(plan);
+        until("the search is over", verdict::hasCaught);
+
+        send(secondaryCommit(other, start, commit));
+        verdict.stopCatching();
+        rescuer.await(plan);
+        assertThat(peek(other)).isEqualTo(peek(primary));
+    }
+
+    private void startWithTheLeaderSurviving() {
+        start(8, BUCKETS);
+        survivor = leader(0);
+        doomed = followers(0);
+    }
+
+    private Recovery.Plan plan(Rescuer rescuer) {
+        return rescuer.recovery.plan(doomed.stream().map(this::id).toList()).orElseThrow();
+    }
+
+    /** A group that has lost one node, and in which the survivor has restarted, waits for that. */
+    private void trustAll() {
+        cluster.running()
+                .forEach(host -> cluster.admin(host, AdminRequest.newBuilder().setTrust(true)));
+    }
+
+    private void observeAll() {
+        ObserverDefinition.Builder observer =
+                ObserverDefinition.newBuilder().setName("all").setColumnPrefix(ByteString.EMPTY);
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setDefineObserver(observer)));
+        seconds(3);
+    }
+
+    private long advanceAnHour() {
+        long ahead = timestamp() + Timestamps.ofMillis(3_600_000);
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setAdvanceOracle(ahead)));
+        return timestamp();
+    }
+
+    private void commitAlone(String key, String value) {
+        long start = timestamp();
+        send(prewrite(key, start, key, value));
+        assertThat(send(commit(key, start, timestamp())).getCode()).isEqualTo(Code.OK);
+    }
+
+    private static Request.Builder secondaryCommit(String key, long start, long commit) {
+        return request(key, start)
+                .setCommit(Request.Commit.newBuilder().setCommit(commit).setSecondary(true));
     }
 
     private void startWith(int nodes, int buckets) {

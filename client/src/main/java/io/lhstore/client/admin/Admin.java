@@ -26,7 +26,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -374,28 +373,26 @@ public final class Admin {
 
     /** For groups that have lost a majority of their replicas for good. */
     public Recovery recovery() {
-        return new Recovery(new Recovery.Link() {
-            @Override
-            public Recovery.View look(Request.Inspect what) {
-                Survey survey = cluster.survey(what);
-                return new Recovery.View(survey.layout(), survey.infos());
-            }
+        return new Recovery(
+                new Recovery.Link() {
+                    @Override
+                    public Recovery.View look(Request.Inspect what) {
+                        Survey survey = cluster.survey(what);
+                        return new Recovery.View(survey.layout(), survey.infos());
+                    }
 
-            @Override
-            public CompletableFuture<Response> ask(@Nullable String address, Request request) {
-                return driver.submit(engine -> engine.call(address, request, driver.timeoutMillis()));
-            }
+                    @Override
+                    public Response ask(@Nullable String address, Request request) {
+                        return Driver.join(
+                                driver.submit(engine -> engine.call(address, request, driver.timeoutMillis())));
+                    }
 
-            @Override
-            public Response await(CompletableFuture<Response> answer) {
-                return Driver.join(answer);
-            }
-
-            @Override
-            public void pause(long millis) {
-                Cluster.pause(millis);
-            }
-        });
+                    @Override
+                    public void pause(long millis) {
+                        Cluster.pause(millis);
+                    }
+                },
+                new SecureRandom());
     }
 
     private void change(int id, Predicate<Member> recorded, AdminRequest.Builder request) {

@@ -1,15 +1,26 @@
 package io.lhstore.client.admin;
 
 import io.lhstore.client.Key;
+import io.lhstore.protocol.wire.StrandedTransaction;
 import java.util.List;
 
 /**
  * A transaction that had locks left, and whose outcome was recorded only on lost disks, if at all.
  *
  * @param commit its commit timestamp, or 0 if it was rolled back
- * @param locked the keys that it still had locked
+ * @param locked the first few of the keys that it still had locked
  */
 public record Casualty(Fate fate, long start, long commit, Key primary, List<Key> locked) {
+    static Casualty of(StrandedTransaction settled) {
+        Fate committed = settled.getHoldsPrimary() ? Fate.COMPLETED : Fate.TORN;
+        return new Casualty(
+                settled.getCommit() == 0 ? Fate.ROLLED_BACK : committed,
+                settled.getStart(),
+                settled.getCommit(),
+                Key.decode(settled.getPrimary()),
+                settled.getLockedList().stream().map(Key::decode).toList());
+    }
+
     /** What became of it. */
     public enum Fate {
         /** Another key showed that it had committed, and its locks were committed too, the primary among them. */

@@ -1,5 +1,6 @@
 package io.lhstore.client.admin;
 
+import io.lhstore.protocol.wire.LostGroup;
 import java.util.List;
 
 /**
@@ -7,9 +8,20 @@ import java.util.List;
  *
  * @param group a bucket's number, -1 for the control group, or -2 for the oracle
  * @param level of a bucket, which has the rows whose hash ends in these many bits of its number
- * @param down its voters that do not answer
+ * @param down its voters that are given up
  * @param emptied its voters that came back with an empty disk
  * @param survivor the node with the most of its history, or 0 if none has any
- * @param newest the newest timestamp that the survivor has stored: whatever was committed later may be lost
+ * @param sinceMillis whatever the survivor lacks was acknowledged at this Unix time or later, by the clock of the
+ *     bucket's leader. 0 if no such time is known
  */
-public record Loss(int group, int level, List<Integer> down, List<Integer> emptied, int survivor, long newest) {}
+public record Loss(int group, int level, List<Integer> down, List<Integer> emptied, int survivor, long sinceMillis) {
+    static Loss of(LostGroup lost) {
+        return new Loss(
+                lost.getGroup(),
+                lost.getLevel(),
+                lost.getDownList(),
+                lost.getEmptiedList(),
+                lost.getSurvivor(),
+                lost.getSinceMillis());
+    }
+}

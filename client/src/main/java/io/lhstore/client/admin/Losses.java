@@ -5,23 +5,38 @@ import io.lhstore.protocol.Generations;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.Lineages;
+import io.lhstore.protocol.RecoveryPlans;
+import io.lhstore.protocol.wire.Lineage;
+import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Placement;
+import io.lhstore.protocol.wire.RecoveryPlan;
+import io.lhstore.protocol.wire.RecoveryPlan.Stage;
+import io.lhstore.protocol.wire.StrandedTransaction;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Works out from one look at the nodes which groups have lost a majority, and what is left of each. */
+/** Works out from one look at the nodes what giving up some nodes' disks costs, and the plan that does it. */
 final class Losses {
     private record Copy(int node, NodeInfo.Replica replica) {}
+
+    private static final int FEATURE_LEVEL = 3;
 
     private static final Comparator<Copy> BY_HISTORY = Comparator.comparingInt(
                     (Copy copy) -> Generations.of(copy.replica.getLastIndex()))
@@ -29,24 +44,34 @@ final class Losses {
             .thenComparingLong(copy -> copy.replica.getLastIndex());
 
     private final Layout layout;
+    private final SortedSet<Integer> lost;
     private final Map<Integer, NodeInfo> nodes = new TreeMap<>();
     private final Map<Integer, List<Copy>> copies = new HashMap<>();
     private final Set<Integer> led = new HashSet<>();
     private final Map<Integer, Copy> survivors = new HashMap<>();
-    private final List<Loss> losses = new ArrayList<>();
-    private int generation;
-    private long newest;
+    private final List<LostGroup> losses = new ArrayList<>();
 
-    Losses(Recovery.View view) {
+    /** Why it can't be told yet what is lost. */
+    private final Set<String> obstacles = new LinkedHashSet<>();
+
+    private Lineage lineage;
+    private int generation;
+
+    Losses(Recovery.View view, Collection<Integer> lost) {
+        this.lost = new TreeSet<>(lost);
         layout = view.layout();
-        generation = Generations.of(layout.version());
-        newest = Math.max(1, layout.fence());
+        lineage = layout.recovery().getLineage().toBuilder()
+                .setCluster(layout.parameters().getCluster())
+                .build();
+        generation = Generations.of(Math.max(layout.version(), layout.recovery().getFirstIndex()));
         for (NodeInfo info : view.nodes()) {
             nodes.put(info.getMember().getId(), info);
             led.addAll(info.getLeadsList());
+            if (info.getLineage().getGenerationsCount() > lineage.getGenerationsCount()) {
+                lineage = info.getLineage();
+            }
             for (NodeInfo.Replica replica : info.getReplicasList()) {
                 generation = Math.max(generation, Generations.of(replica.getLastIndex()));
-                newest = Math.max(newest, replica.getNewest());
                 copies.computeIfAbsent(replica.getGroup(), group -> new ArrayList<>())
                         .add(new Copy(info.getMember().getId(), replica));
             }
@@ -59,34 +84,115 @@ final class Losses {
     }
 
     /** In the order of their groups. */
-    List<Loss> all() {
+    List<LostGroup> all() {
         return losses;
     }
 
-    /** Above that of every log and of the table. */
-    int nextGeneration() {
-        return generation + 1;
+    /** Why it can't be told what is lost, if it can't. That may pass by itself. */
+    Optional<String> obstacle() {
+        return obstacles.stream().findFirst();
     }
 
-    long newestTimestamp() {
-        return newest;
+    /** Whether the table's recovery is still under way, and is going to rebuild all of these from the same copies. */
+    boolean arePlanned() {
+        RecoveryPlan plan = layout.recovery();
+        return RecoveryPlans.isRunning(plan)
+                && RecoveryPlans.id(plan) == Lineages.current(lineage)
+                && plan.getLostList().containsAll(silentLost())
+                && losses.stream()
+                        .allMatch(loss -> RecoveryPlans.find(plan, loss.getGroup())
+                                .filter(planned -> isStillAhead(plan, planned) && isSame(planned, loss))
+                                .isPresent());
     }
 
-    /** Where to rebuild it. Every node has the table, so the control group is rebuilt where that is newest. */
-    Member host(Loss loss) {
-        Comparator<NodeInfo> preference = Comparator.comparingLong(
-                        (NodeInfo info) -> loss.group() == Groups.CONTROL ? info.getTableVersion() : 0)
-                .thenComparing(info -> info.getMember().getId() == loss.survivor())
-                .thenComparing(info -> loss.emptied().contains(info.getMember().getId()))
-                .thenComparingLong(info -> -info.getBytes());
+    private static boolean isStillAhead(RecoveryPlan plan, LostGroup planned) {
+        Stage last = Groups.isBucket(planned.getGroup()) ? Stage.REBUILDING : Stage.TIMING;
+        return planned.getGroup() != Groups.CONTROL && plan.getStageValue() <= last.getNumber();
+    }
+
+    private boolean isSame(LostGroup planned, LostGroup now) {
+        Copy survivor = survivors.get(now.getGroup());
+        return planned.getSurvivor() == now.getSurvivor()
+                && nodes.containsKey(planned.getHost())
+                && Generations.of(planned.getIndex()) == Generations.of(now.getIndex())
+                && (survivor == null || survivor.replica.getLastIndex() >= planned.getIndex());
+    }
+
+    /** It takes over what an unfinished one has done, so that the report is whole. */
+    RecoveryPlan plan(long id) {
+        refuseUnfit();
+        int lastMember = layout.members().stream().mapToInt(Member::getId).max().orElseThrow();
+        RecoveryPlan.Builder plan = RecoveryPlan.newBuilder()
+                .setLineage(Lineages.extend(lineage, id, silentLost(), lastMember))
+                .addAllLost(lost)
+                .setFirstIndex(Generations.first(generation + 1))
+                .setTableVersion(layout.version());
+        List<LostGroup> groups = new ArrayList<>(losses);
+        RecoveryPlan unfinished = layout.recovery();
+        if (RecoveryPlans.isRunning(unfinished)) {
+            unfinished.getGroupsList().stream()
+                    .filter(earlier -> losses.stream()
+                            .noneMatch(loss -> loss.getGroup() == earlier.getGroup()
+                                    && !Generations.isReplaced(earlier.getIndex(), loss.getIndex())))
+                    .forEach(earlier ->
+                            groups.add(earlier.toBuilder().clearHost().build()));
+            unfinished.getTransactionsList().stream()
+                    .filter(StrandedTransaction::getDecided)
+                    .forEach(plan::addTransactions);
+        }
+        groups.sort(Comparator.comparingInt(LostGroup::getGroup));
+        return plan.addAllGroups(groups).build();
+    }
+
+    private void refuseUnfit() {
+        for (Member member : Survey.members(layout)) {
+            NodeInfo info = nodes.get(member.getId());
+            if (lost.contains(member.getId())
+                    && info != null
+                    && info.getEmptiedCount() == 0
+                    && !layout.recovery().getLostList().contains(member.getId())) {
+                throw new RefusedException(
+                        "node " + member.getId() + " answers and has its disk, so it is not lost: leave it out");
+            }
+            boolean stays = info != null || !lost.contains(member.getId());
+            if (stays && (info != null ? info.getMember() : member).getFeatureLevel() < FEATURE_LEVEL) {
+                throw new RefusedException("upgrade node " + member.getId() + " first: its release can't recover");
+            }
+        }
+    }
+
+    private List<Integer> silentLost() {
+        return lost.stream()
+                .filter(id -> !nodes.containsKey(id) && !isRemoved(id))
+                .toList();
+    }
+
+    private boolean isRemoved(int node) {
+        Member member = layout.member(node);
+        return member == null || member.getState() == Member.State.REMOVED;
+    }
+
+    /**
+     * Every node has the table, so the control group needs no survivor. Its host follows from who answers alone, so two
+     * commands can't choose different ones.
+     */
+    private int host(int group, @Nullable Copy survivor, List<Integer> emptied) {
+        if (survivor != null && group != Groups.CONTROL) {
+            return survivor.node;
+        }
+        Comparator<NodeInfo> preference = group == Groups.CONTROL
+                ? Comparator.comparing(info -> info.getMember().getRole() == Member.Role.ANY)
+                : Comparator.comparing((NodeInfo info) ->
+                                !emptied.contains(info.getMember().getId()))
+                        .thenComparingLong(NodeInfo::getBytes);
         return nodes.values().stream()
-                .filter(info -> info.getMember().getId() == loss.survivor()
-                        || info.getMember().getRole() == Member.Role.ANY
-                        || (info.getMember().getRole() == Member.Role.CONTROL && !Groups.isBucket(loss.group())))
-                .max(preference)
-                .orElseThrow(() -> new RefusedException(
-                        "no node that answers can hold " + Groups.name(loss.group()) + ": add one first"))
-                .getMember();
+                .filter(info -> info.getMember().getRole() == Member.Role.ANY
+                        || (info.getMember().getRole() == Member.Role.CONTROL && !Groups.isBucket(group)))
+                .min(preference)
+                .orElseThrow(() ->
+                        new RefusedException("no node that answers can hold " + Groups.name(group) + ": add one first"))
+                .getMember()
+                .getId();
     }
 
     /** Adds the children that the table does not list yet to those still to be examined. */
@@ -118,25 +224,54 @@ final class Losses {
                         nodes.containsKey(id) && nodes.get(id).getEmptiedList().contains(group))
                 .toList();
         int intact = voters.size() - down.size() - emptied.size();
-        Copy survivor = best != null ? best : unsplitAncestor(group);
         // An emptied node knows of a group only once the table or another replica has told it.
         boolean mayElect = 2 * intact > voters.size() && best != null;
         // Its other voters can't take a snapshot while they wait for their lost parent to split.
         boolean orphan = layout.placement(group) == null && survivors.containsKey(Lh.parent(group));
+        if (led.contains(group) && 2 * down.stream().filter(lost::contains).count() >= voters.size()) {
+            obstacles.add(Groups.name(group) + " has a leader, which hears from nodes that are named as lost");
+        }
         if (led.contains(group) || (mayElect && !orphan)) {
             return;
         }
-        if (survivor == null) {
-            losses.add(new Loss(group, level, down, emptied, 0, 0));
-        } else {
+        // Any node may have the newest table, or know of the highest timestamp.
+        Stream<Integer> needed = Groups.isBucket(group)
+                ? Stream.of(voters, placement.getReplicasList(), placement.getTargetList())
+                        .flatMap(List::stream)
+                : layout.members().stream().map(Member::getId);
+        needed.filter(id -> !nodes.containsKey(id) && !lost.contains(id) && !isRemoved(id))
+                .forEach(id ->
+                        obstacles.add("node %d does not answer, and %s needs it: bring it back, or add it to --lost"
+                                .formatted(id, Groups.name(group))));
+        emptied.stream()
+                .filter(id -> !lost.contains(id))
+                .forEach(id -> obstacles.add("node %d has lost its copy of %s: put its disk back, or add it to --lost"
+                        .formatted(id, Groups.name(group))));
+        Copy survivor = best != null ? best : unsplitAncestor(placement);
+        LostGroup.Builder loss = LostGroup.newBuilder()
+                .setGroup(group)
+                .setLevel(level)
+                .setHost(host(group, survivor, emptied))
+                .setIndex(placement.getConfigIndex())
+                .addAllDown(down)
+                .addAllEmptied(emptied);
+        if (survivor != null) {
             survivors.put(group, survivor);
-            losses.add(new Loss(group, level, down, emptied, survivor.node, survivor.replica.getNewest()));
+            loss.setSurvivor(survivor.node)
+                    .setIndex(survivor.replica.getApplied())
+                    .setTerm(survivor.replica.getAppliedTerm())
+                    .setSinceMillis(survivor.replica.getWrittenMillis());
         }
+        losses.add(loss.build());
     }
 
     /** The lost parent's survivor, if that never heard of the split and so still has the bucket's rows. */
-    private @Nullable Copy unsplitAncestor(int group) {
-        Copy parent = group > 0 ? survivors.get(Lh.parent(group)) : null;
-        return parent != null && parent.replica.getLevel() <= Lh.level(group) ? parent : null;
+    private @Nullable Copy unsplitAncestor(Placement child) {
+        Copy parent = child.getGroup() > 0 ? survivors.get(Lh.parent(child.getGroup())) : null;
+        return parent != null
+                        && parent.replica.getLevel() <= Lh.level(child.getGroup())
+                        && !Generations.isReplaced(parent.replica.getLastIndex(), child.getConfigIndex())
+                ? parent
+                : null;
     }
 }

@@ -23,7 +23,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -37,11 +39,13 @@ public final class Bucket implements Machine {
     private final Pending pending;
     private final BucketListener listener;
     private final Availability availability;
+    private final Set<ByteString> unsettledKeys = new HashSet<>();
     private int level;
     private final long doubt;
     private long fence;
     private long clean;
     private long newest;
+    private long writtenMillis;
     private long lockBytes;
     private long leaseSpan;
 
@@ -53,6 +57,7 @@ public final class Bucket implements Machine {
         fence = image.getFence();
         doubt = image.getDoubt();
         newest = image.getNewest();
+        writtenMillis = image.getWrittenMillis();
         leaseSpan = image.getLeaseSpan();
         splits = new ArrayList<>(image.getSplitsList());
         pending = new Pending(image.getPending(), range().first(), rows::change);
@@ -122,6 +127,11 @@ public final class Bucket implements Machine {
         return leaseSpan;
     }
 
+    /** Whatever this replica has not applied was proposed at this Unix time or later. Timestamps may run ahead of that. */
+    public long writtenMillis() {
+        return writtenMillis;
+    }
+
     /** No version or rollback marker is newer than this. */
     public long newest() {
         return newest;
@@ -153,18 +163,46 @@ public final class Bucket implements Machine {
     @Override
     public void apply(ByteString entry, Replica replica) {
         for (Command command : Messages.parse(Commands.parser(), entry).getCommandsList()) {
-            switch (BucketCommand.decode(command)) {
-                case BucketCommand.Lock lock -> lock(lock.lock());
-                case BucketCommand.Commit commit -> commit(commit);
-                case BucketCommand.Load load -> load(load.version());
-                case BucketCommand.Fill fill -> fill(fill);
-                case BucketCommand.Step step -> take(step.step());
-                case BucketCommand.Rollback rollback -> rollBack(rollback);
-                case BucketCommand.RaiseFence raise -> fence = Math.max(fence, raise.fence());
-                case BucketCommand.SetLeaseSpan lease -> leaseSpan = lease.span();
-                case BucketCommand.Split _ -> split(replica);
-                case BucketCommand.Observe observe -> pending.define(observe.observers());
-                case BucketCommand.Spill spill -> pending.spill(spill.notices());
+            apply(BucketCommand.decode(command), replica);
+        }
+    }
+
+    private void apply(BucketCommand command, Replica replica) {
+        switch (command) {
+            case BucketCommand.Lock lock -> {
+                lock(lock.lock());
+                writtenMillis = lock.lock().getMillis() != 0 ? lock.lock().getMillis() : writtenMillis;
+            }
+            case BucketCommand.Commit commit -> commit(commit);
+            case BucketCommand.Load load -> load(load.version());
+            case BucketCommand.Fill fill -> fill(fill);
+            case BucketCommand.Step step -> take(step.step());
+            case BucketCommand.Rollback rollback -> rollBack(rollback);
+            case BucketCommand.RaiseFence raise -> fence = Math.max(fence, raise.fence());
+            case BucketCommand.SetLeaseSpan lease -> leaseSpan = lease.span();
+            case BucketCommand.Split _ -> split(replica);
+            case BucketCommand.Observe observe -> pending.define(observe.observers());
+            case BucketCommand.Spill spill -> pending.spill(spill.notices());
+        }
+    }
+
+    /**
+     * A primary's commit or rollback counts only once its entry is committed, so here its lock stays, for the recovery
+     * to settle. A secondary's repeats what its primary has told, and is true in any log.
+     */
+    @Override
+    public void salvage(ByteString entry, Replica replica) {
+        for (Command command : Messages.parse(Commands.parser(), entry).getCommandsList()) {
+            boolean ends = command.getKind() == Command.Kind.COMMIT || command.getKind() == Command.Kind.ROLLBACK;
+            Command lock = ends ? findLock(command.getLock()) : null;
+            // A key's versions must come in order, so what follows a lock that stays has to wait too.
+            if (lock != null && (lock.getPrimary().equals(lock.getKey()) || unsettledKeys.contains(lock.getKey()))) {
+                unsettledKeys.add(lock.getKey());
+                // A later leader in this log takes its number to be free.
+                long free = Collections.max(locks.keySet()) + (1L << 32);
+                lock(unlock(lock.getLock()).toBuilder().setLock(free).build());
+            } else if (lock != null || !ends) {
+                apply(BucketCommand.decode(command), replica);
             }
         }
     }
@@ -262,6 +300,7 @@ public final class Bucket implements Machine {
                 .setFence(fence)
                 .setDoubt(doubt)
                 .setNewest(newest)
+                .setWrittenMillis(writtenMillis)
                 .setLeaseSpan(leaseSpan);
     }
 

@@ -1,14 +1,17 @@
 package io.lhstore.core.control;
 
+import io.lhstore.core.recovery.RecoveryJob;
 import io.lhstore.core.replica.Service;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Basics;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.RecoveryPlans;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Holdup;
 import io.lhstore.protocol.wire.NamedHold;
+import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Report;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Table;
@@ -23,6 +26,7 @@ public final class ControlService implements Service {
     private final Basics context;
     private final Controller controller;
     private final Crews crews;
+    private final RecoveryJob recovery;
     private final long id;
     private final List<Call> awaitingHolds = new ArrayList<>();
     private final List<Call> awaitingJobs = new ArrayList<>();
@@ -34,6 +38,7 @@ public final class ControlService implements Service {
         context = tenure.context();
         controller = new Controller(layout, context.settings, context.random, context.now());
         crews = new Crews(context.now());
+        recovery = new RecoveryJob(layout, tenure);
         id = context.random.nextLong() | 1;
     }
 
@@ -70,6 +75,10 @@ public final class ControlService implements Service {
             return;
         }
         AdminRequest order = call.request().getAdmin();
+        if (order.hasRecover() || order.hasRecoveryReport()) {
+            recovery.serve(call);
+            return;
+        }
         if (order.hasJob()) {
             answer(call, controller.jobs.grant(order.getJob()), awaitingJobs);
             return;
@@ -107,10 +116,23 @@ public final class ControlService implements Service {
         }
         awaitingJobs.removeIf(Call::isAnswered);
         controller.jobs.review(tenure.context().questions::add);
-        Table change = changing ? null : controller.nextChange(context.now());
+        Table change = changing ? null : nextChange();
         if (change != null) {
             changing = true;
             tenure.propose(change.toByteString(), () -> changing = false);
         }
+    }
+
+    private @Nullable Table nextChange() {
+        if (RecoveryPlans.isRunning(layout.recovery())) {
+            controller.giveUp(RecoveryPlans.givenUp(layout.recovery()));
+        }
+        Table change = controller.nextChange(context.now());
+        RecoveryPlan plan = recovery.nextChange();
+        if (plan == null) {
+            return change;
+        }
+        return (change != null ? change : layout.since(layout.version()))
+                .toBuilder().setVersion(layout.version() + 1).setRecovery(plan).build();
     }
 }

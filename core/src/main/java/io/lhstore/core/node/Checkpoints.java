@@ -6,6 +6,7 @@ import io.lhstore.core.io.Environment;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.io.Workers.Lane;
+import io.lhstore.core.recovery.HighWater;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Messages;
@@ -29,6 +30,7 @@ final class Checkpoints {
     private final Replicas replicas;
     private final Membership membership;
     private final Starts starts;
+    private final HighWater highWater;
     private final long everyBytes;
     private long logBytesAtLast;
     private boolean saving;
@@ -37,7 +39,14 @@ final class Checkpoints {
     private long replayedBytes;
     private long bytesAtLastTrim;
 
-    Checkpoints(Context context, Environment environment, Replicas replicas, Membership membership, Starts starts) {
+    Checkpoints(
+            Context context,
+            Environment environment,
+            Replicas replicas,
+            Membership membership,
+            Starts starts,
+            HighWater highWater) {
+        this.highWater = highWater;
         this.starts = starts;
         this.context = context;
         this.environment = environment;
@@ -55,6 +64,7 @@ final class Checkpoints {
         checkpoint.getStartsList().forEach(starts::restore);
         follow(checkpoint.getTable());
         context.raiseSafePoint(checkpoint.getSafePoint());
+        highWater.restore(checkpoint.getHighWater());
         checkpoint.getReplicasList().forEach(replicas::restore);
         replayedSequence = checkpoint.getSequence();
         environment.log().replay(replayedSequence, batch -> {
@@ -86,6 +96,7 @@ final class Checkpoints {
         Checkpoint.Builder checkpoint = Checkpoint.newBuilder()
                 .setTable(context.layout.whole())
                 .setSafePoint(context.safePoint())
+                .setHighWater(highWater.save())
                 .setLineage(context.lineage())
                 .addAllStarts(starts.all())
                 .setOwner(membership.ownership.owner());
@@ -137,10 +148,15 @@ final class Checkpoints {
                 starts.restore(record.getStart());
             } else if (record.hasLineage()) {
                 context.setLineage(record.getLineage());
+            } else if (record.hasHighWater()) {
+                highWater.restore(record.getHighWater());
             } else if (record.hasSafePoint()) {
                 context.raiseSafePoint(record.getSafePoint());
             } else {
                 replicas.replay(record);
+                if (record.getSalvage()) {
+                    replicas.obtain(record.getGroup()).salvageLog();
+                }
             }
         }
         replayedSequence = batch.getSequence();

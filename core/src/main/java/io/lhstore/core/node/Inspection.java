@@ -71,6 +71,8 @@ final class Inspection {
                 .setLastIndex(raft.lastIndex())
                 .setLastTerm(raft.lastTerm())
                 .setNewest(machine.newestTimestamp())
+                .setWrittenMillis(machine instanceof Bucket bucket ? bucket.writtenMillis() : 0)
+                .setAppliedTerm(raft.appliedPoint().getTerm())
                 .setTerm(raft.term())
                 .setApplied(raft.applied())
                 .setBytes(replica.bytes())

@@ -8,8 +8,9 @@ import io.lhstore.core.io.Surroundings;
 import io.lhstore.core.observe.Dispatcher;
 import io.lhstore.core.oracle.Oracle;
 import io.lhstore.core.oracle.OracleWatch;
+import io.lhstore.core.recovery.HighWater;
+import io.lhstore.core.recovery.RecoveryDuties;
 import io.lhstore.core.replica.Machine;
-import io.lhstore.core.replica.Rebuilder;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.routing.Admission;
 import io.lhstore.core.routing.Directory;
@@ -52,7 +53,8 @@ public final class Node {
     private final Reporter reporter;
     private final Checkpoints checkpoints;
     private final Upkeep upkeep;
-    private final CommitSearch commitSearch;
+    private final HighWater highWater;
+    private final RecoveryDuties recovery;
     private final Activities activities;
     private final LockMemory lockMemory;
 
@@ -78,11 +80,12 @@ public final class Node {
         succession = new Succession(context, membership, environment.network());
         starts = new Starts(context, environment.network());
         reporter = new Reporter(context, replicas, membership, directory, router);
-        checkpoints = new Checkpoints(context, environment, replicas, membership, starts);
+        highWater = new HighWater(context);
+        checkpoints = new Checkpoints(context, environment, replicas, membership, starts, highWater);
         upkeep = new Upkeep(context, replicas, environment.log());
         lockMemory = new LockMemory(context, replicas);
         activities = new Activities(context, replicas);
-        commitSearch = new CommitSearch(context);
+        recovery = new RecoveryDuties(context, replicas, highWater, succession::adopt);
         checkpoints.recover();
         if (settings.isOn(Setting.TRUST_DISK)) {
             trustDisk();
@@ -157,6 +160,7 @@ public final class Node {
             dispatcher.tick();
             reporter.tick();
             succession.tick();
+            recovery.tick();
             upkeep.tick();
             context.rows.writeSoon();
         }
@@ -220,6 +224,8 @@ public final class Node {
     private void receiveFromPeer(int from, Frame frame) {
         context.peers.heard(frame, context.now());
         frame.getRaftList().forEach(message -> replicas.receive(from, message));
+        frame.getResponsesList().forEach(response -> highWater.note(response.getTimestamp()));
+        frame.getRequestsList().forEach(request -> highWater.note(request.getTimestamp()));
         frame.getResponsesList().forEach(router::answered);
         frame.getRequestsList().forEach(request -> router.fromPeer(from, request));
         for (PeerMessage message : frame.getPeerList()) {
@@ -244,6 +250,7 @@ public final class Node {
             if (request.getTimestamps().getOldestOpen() > 0) {
                 activities.noteSnapshot(connection, request.getTimestamps().getOldestOpen());
             }
+            highWater.note(request.getTimestamp());
             router.fromClient(connection, request);
         } else if (request.getId() != 0) {
             context.outbox.reply(
@@ -266,10 +273,7 @@ public final class Node {
             case ADOPT -> succession.serve(request.getAdmin().getAdopt());
             case ERRAND -> context.surroundings.run(request.getAdmin().getErrand());
             case FETCH_TABLE -> Response.newBuilder().setTable(membership.tables.forClient(request.getFetchTable()));
-            case REBUILD -> rebuild(request);
-            case FIND_COMMITS ->
-                Response.newBuilder()
-                        .setFoundCommits(commitSearch.poll(request.getAdmin().getFindCommits()));
+            case REBUILD_CONTROL -> rebuildControl(request);
             case TRUST ->
                 trustDisk()
                         ? Response.newBuilder()
@@ -290,12 +294,11 @@ public final class Node {
         }
     }
 
-    private Response.Builder rebuild(Request request) {
-        String problem = Operation.REBUILD.problem(request);
-        problem = problem != null
-                ? problem
-                : new Rebuilder(context, replicas, request.getAdmin().getRebuild()).run();
-        return problem == null ? Response.newBuilder() : refusal(Code.INVALID, problem);
+    private Response.Builder rebuildControl(Request request) {
+        String problem = Operation.REBUILD_CONTROL.problem(request);
+        return problem == null
+                ? recovery.rebuildControl(request.getAdmin().getRebuildControl())
+                : refusal(Code.INVALID, problem);
     }
 
     private boolean trustDisk() {

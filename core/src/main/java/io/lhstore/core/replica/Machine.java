@@ -14,6 +14,11 @@ public interface Machine {
 
     void apply(ByteString command, Replica replica);
 
+    /** Applies an entry that may not have been committed, and leaves out what another leader may have overruled. */
+    default void salvage(ByteString command, Replica replica) {
+        apply(command, replica);
+    }
+
     /** All of the state but the rows. */
     MessageLite save();
 

@@ -6,74 +6,126 @@ import io.lhstore.protocol.Generations;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.RecoveryPlans;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.BucketState;
 import io.lhstore.protocol.wire.Ceiling;
+import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.Member;
-import io.lhstore.protocol.wire.Rebuild;
+import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Table;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries out one order to rebuild groups that have lost their majority. Each begins a {@linkplain Generations
- * generation} with this node as its only voter, and ordinary repair then gives it the others.
+ * Rebuilds the lost groups that a recovery's plan gives to this node. Each begins a {@linkplain Generations generation}
+ * with this node as its only voter, and ordinary repair then gives it the others. Doing it again changes nothing.
  */
 public final class Rebuilder {
-    /** The lost oracle may have issued timestamps that nothing stores, a little ahead of its clock. */
+    /** The lost oracle may have issued timestamps that no survivor has heard of. */
     private static final long ORACLE_MARGIN_MILLIS = 10_000;
 
     private final Basics context;
     private final Replicas replicas;
-    private final long timestamp;
+    private final RecoveryPlan plan;
     private final long first;
-    private final List<Integer> down;
 
-    /** The groups that are still to be done. */
+    /** The buckets that are still to be done. */
     private final NavigableMap<Integer, Integer> levels = new TreeMap<>();
 
-    public Rebuilder(Basics context, Replicas replicas, Rebuild order) {
+    public Rebuilder(Basics context, Replicas replicas, RecoveryPlan plan) {
         this.context = context;
         this.replicas = replicas;
-        timestamp = order.getTimestamp();
-        down = order.getDownList();
-        first = Generations.first(order.getGeneration());
-        order.getGroupsList().forEach(group -> levels.put(group.getGroup(), group.getLevel()));
+        this.plan = plan;
+        first = plan.getFirstIndex();
     }
 
-    /** Returns why nothing was done, or null. An order that is repeated changes nothing. */
-    public @Nullable String run() {
-        levels.keySet().removeIf(group -> replicas.encounter(group).raft().lastIndex() >= first);
-        for (int group : levels.keySet()) {
-            Replica replica = replicas.encounter(group);
-            int leader = replica.raft().leaderId();
-            if (leader != 0 && (leader != context.self() || replica.service() != null)) {
-                return "%s is not lost: node %d hears from its leader, node %d"
-                        .formatted(Groups.name(group), context.self(), leader);
+    /** Whether the group is this node's to rebuild, and still needs it. */
+    public boolean isLost(int group) {
+        return RecoveryPlans.find(plan, group).filter(this::isLost).isPresent();
+    }
+
+    private boolean isLost(LostGroup lost) {
+        if (lost.getHost() != context.self()) {
+            return false;
+        }
+        Replica replica = replicas.encounter(lost.getGroup());
+        int leader = replica.raft().leaderId();
+        return (leader == 0 || (leader == context.self() && replica.service() == null))
+                && !Generations.isReplaced(lost.getIndex(), replica.raft().lastIndex())
+                && !replicas.mover.isReplaced(lost.getGroup(), lost.getIndex());
+    }
+
+    /** Without those whose survivor no longer has what the operator was shown, as after the loss of this disk too. */
+    public List<LostGroup> lostBuckets() {
+        Map<Integer, LostGroup> buckets = new TreeMap<>();
+        for (LostGroup lost : plan.getGroupsList()) {
+            if (Groups.isBucket(lost.getGroup()) && isLost(lost) && isAsShown(lost, buckets)) {
+                buckets.put(lost.getGroup(), lost);
             }
         }
-        new TreeMap<>(levels).forEach(this::catchUp);
+        return List.copyOf(buckets.values());
+    }
+
+    private boolean isAsShown(LostGroup lost, Map<Integer, LostGroup> earlier) {
+        Replica replica = replicas.encounter(lost.getGroup());
+        if (lost.getSurvivor() == 0) {
+            return true;
+        } else if (replica.machine() == null) {
+            // Its rows are still its parent's.
+            LostGroup parent = lost.getGroup() > 0 ? earlier.get(Lh.parent(lost.getGroup())) : null;
+            return parent != null && parent.getSurvivor() != 0 && parent.getIndex() == lost.getIndex();
+        }
+        boolean has = replica.raft().learnCommitted(lost.getIndex(), lost.getTerm());
+        replica.advance();
+        return has;
+    }
+
+    public void rebuildControl() {
+        replicas.encounter(Groups.CONTROL).beginGeneration(first, table());
+    }
+
+    public void rebuildOracle() {
+        if (isLost(Groups.ORACLE)) {
+            Replica replica = replicas.encounter(Groups.ORACLE);
+            replica.salvageLog();
+            Machine machine = replica.machine();
+            replica.beginGeneration(first, ceiling(machine == null ? null : machine.save()));
+        }
+    }
+
+    public void rebuildBuckets() {
+        List<LostGroup> buckets = lostBuckets();
+        buckets.forEach(lost -> levels.put(lost.getGroup(), lost.getLevel()));
+        Set<Integer> bare = new HashSet<>();
+        for (LostGroup lost : buckets) {
+            if (lost.getSurvivor() != 0) {
+                catchUp(lost.getGroup(), lost.getLevel());
+            } else {
+                bare.add(lost.getGroup());
+            }
+        }
         while (!levels.isEmpty()) {
             Map.Entry<Integer, Integer> next = levels.pollFirstEntry();
             Replica replica = replicas.encounter(next.getKey());
             Machine machine = replica.machine();
-            MessageLite saved = machine == null ? null : machine.save();
-            switch (replica.group()) {
-                case Groups.CONTROL -> replica.beginGeneration(first, table());
-                case Groups.ORACLE -> replica.beginGeneration(first, ceiling(saved));
-                default -> rebuild(replica, saved != null ? saved : empty(replica, next.getValue()), next.getValue());
+            if (bare.contains(replica.group())) {
+                rebuild(replica, awaiting(replica, next.getValue()), next.getValue());
+            } else if (machine != null) {
+                rebuild(replica, machine.save(), next.getValue());
             }
         }
-        return null;
     }
 
     /** What the survivor has acknowledged may have been committed without its hearing so, a split included. */
     private void catchUp(int group, int level) {
         Replica replica = replicas.encounter(group);
-        replica.applyWholeLog();
+        replica.salvageLog();
         Machine machine = replica.machine();
         for (int split = level; machine != null && split < machine.level(); split++) {
             if (replicas.encounter(Lh.child(group, split)).machine() != null) {
@@ -84,29 +136,31 @@ public final class Rebuilder {
 
     /** Every entry is given as changed, since a node may have followed the lost history further than this one. */
     private Table table() {
-        Table.Builder table = context.layout.since(0).toBuilder().setVersion(first);
+        Table.Builder table =
+                context.layout.since(0).toBuilder().setVersion(first).setRecovery(plan);
+        List<Integer> down = RecoveryPlans.givenUp(plan);
         table.getPlacementsBuilderList().forEach(placement -> placement.setVersion(first));
         table.getMembersBuilderList().stream()
-                .filter(member -> down.contains(member.getId()) && member.getState() == Member.State.UP)
-                .forEach(member -> member.setState(Member.State.DOWN));
+                .filter(member -> down.contains(member.getId()))
+                .forEach(member -> member.setState(Member.State.REMOVED).setLost(true));
         return table.build();
     }
 
     private Ceiling ceiling(@Nullable MessageLite saved) {
         Ceiling old = saved instanceof Ceiling survived ? survived : Ceiling.getDefaultInstance();
-        long known = Math.max(Math.max(timestamp, old.getTimestamp()), Timestamps.ofMillis(context.clock.wall()));
+        long known = Math.max(plan.getHighest(), old.getTimestamp());
         return old.toBuilder()
                 .setTimestamp(known + Timestamps.ofMillis(ORACLE_MARGIN_MILLIS))
                 .build();
     }
 
     /** Whatever else claims the range here is a leftover from before a split. */
-    private BucketState empty(Replica replica, int level) {
+    private BucketState awaiting(Replica replica, int level) {
         Range range = Range.of(replica.group(), level);
         for (Replica other = replicas.claiming(range, null); other != null; other = replicas.claiming(range, null)) {
             other.discard();
         }
-        return BucketState.newBuilder().setLevel(level).build();
+        return BucketState.newBuilder().setLevel(level).setAwaiting(true).build();
     }
 
     /** The halves that the bucket has split off since are rebuilt from the same rows if they are lost too. */
@@ -117,11 +171,13 @@ public final class Rebuilder {
             children.put(Lh.child(replica.group(), bucket.level()), bucket.splitOff());
         }
         BucketState state = (BucketState) bucket.save();
+        long timestamp = plan.getTimestamp();
         replica.beginGeneration(
                 first,
                 state.toBuilder()
                         .setFence(Math.max(state.getFence(), timestamp))
                         .setDoubt(timestamp)
+                        .setHorizon(Math.max(state.getHorizon(), timestamp))
                         .clearSplits()
                         .build());
         children.forEach((group, half) -> {

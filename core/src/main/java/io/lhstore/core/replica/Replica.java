@@ -67,6 +67,7 @@ public final class Replica {
     private int knownLeader;
     private long leaderChangedAt;
     private int epoch;
+    private long loggedApplied;
 
     Replica(int group, RaftState state, Replicas replicas, Context context) {
         this.group = group;
@@ -197,10 +198,16 @@ public final class Replica {
     }
 
     /** Only for a group that is about to be rebuilt: no quorum has said that all of it is committed. */
-    void applyWholeLog() {
-        if (machine != null) {
-            raft.commitThrough(raft.lastIndex());
-            advance();
+    public void salvageLog() {
+        if (machine == null) {
+            return;
+        }
+        log(LogRecord.newBuilder().setSalvage(true));
+        raft.commitThrough(raft.lastIndex());
+        for (LogEntry entry = raft.nextCommitted(); entry != null; entry = raft.nextCommitted()) {
+            if (entry.hasCommand()) {
+                machine.salvage(entry.getCommand(), this);
+            }
         }
     }
 
@@ -258,6 +265,7 @@ public final class Replica {
     }
 
     void log(LogRecord.Builder record) {
+        loggedApplied = raft.applied();
         context.log.append(record.setGroup(group).setApplied(raft.applied()).build());
     }
 
@@ -346,6 +354,10 @@ public final class Replica {
             raft.configuration().getVotersList().forEach(replicas.beats::share);
             raft.tick();
             advance();
+            if (raft.applied() > loggedApplied && raft.applied() == raft.lastIndex()) {
+                // No later entry says that these are committed, and a recovery keeps only what is known to be.
+                log(LogRecord.newBuilder());
+            }
         }
     }
 

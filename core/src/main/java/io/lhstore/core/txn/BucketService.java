@@ -10,6 +10,7 @@ import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response.Code;
@@ -144,11 +145,35 @@ public final class BucketService implements Service {
                         .build());
     }
 
+    /** For a recovery: no transaction that started before takes a lock here any more. */
+    public void raiseFence(long timestamp) {
+        cells.raiseFence(timestamp);
+        cells.proposals.hurry();
+    }
+
+    /** For a recovery, which vouches for the outcome: a commit timestamp, or 0 for a rollback. */
+    public void settle(Command lock, long commit) {
+        Cell cell = cells.find(lock.getKey());
+        if (cell == null || !cell.isLockedBy(lock.getStart())) {
+            return;
+        } else if (commit != 0) {
+            cells.commit(cell, commit, false);
+        } else {
+            cells.rollBack(cell, lock.getStart(), false);
+        }
+        cells.proposals.hurry();
+    }
+
     private void commitSecondary(Call call) {
         Request request = call.request();
         Cell cell = cells.find(request.getKey());
         if (cell != null && cell.isLockedBy(request.getTimestamp())) {
-            cells.commit(cell, request.getCommit().getCommit(), false);
+            if (request.getTimestamp() < cells.fence()) {
+                // A recovery may have searched for its commit in vain already, so only the primary is believed.
+                cells.want(cell);
+            } else {
+                cells.commit(cell, request.getCommit().getCommit(), false);
+            }
         }
         acknowledge(call, cell == null ? Batch.PAST : cell.lastBatch);
     }

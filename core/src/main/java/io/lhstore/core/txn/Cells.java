@@ -8,11 +8,15 @@ import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.protocol.wire.Command;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class Cells {
     /** Below this much in locks, a second copy of them costs less than getting rid of it. */
     private static final int MANY_LOCK_BYTES = 64 << 10;
+
+    /** How exactly a recovery can tell from when on writes are in doubt. */
+    private static final int STAMP_MILLIS = 100;
 
     final Proposals proposals;
     final Turns turns;
@@ -40,6 +47,10 @@ final class Cells {
     private Consumer<Cell> onWanted = _ -> {};
     private long fence;
     private long lastLockNumber;
+    private long stampedMillis;
+
+    /** A recovery can leave several locks on one key. These wait behind its cell's, oldest first. */
+    private final Map<ByteString, Queue<Command>> queuedLocks = new HashMap<>();
 
     Cells(Bucket bucket, Tenure tenure, KeyBounds recentWrites) {
         this.bucket = bucket;
@@ -50,9 +61,15 @@ final class Cells {
         turns = new Turns(context, this::want, this::tidy);
         inherited = bucket.newest();
         fence = bucket.fence();
-        for (Command lock : bucket.locks()) {
+        for (Command lock : bucket.locks().stream()
+                .sorted(Comparator.comparingLong(Command::getStart))
+                .toList()) {
             Cell cell = obtain(lock.getKey());
-            cell.lock = lock;
+            if (cell.lock == null) {
+                cell.lock = lock;
+            } else {
+                queuedLocks.computeIfAbsent(cell.key, _ -> new ArrayDeque<>()).add(lock);
+            }
             lastLockNumber = Math.max(lastLockNumber, lock.getLock());
             cell.lockedAt = context.now();
         }
@@ -129,6 +146,10 @@ final class Cells {
     }
 
     Batch lock(Cell cell, Command.Builder command) {
+        if (Math.abs(context.clock.wall() - stampedMillis) >= STAMP_MILLIS) {
+            stampedMillis = context.clock.wall();
+            command.setMillis(stampedMillis);
+        }
         Command lock = command.setLock(++lastLockNumber).build();
         cell.lock = lock;
         cell.lockedAt = context.now();
@@ -196,7 +217,10 @@ final class Cells {
         if (deciding) {
             cell.decidingBatch = batch;
         }
-        if (cell.isLockedBy(start)) {
+        Queue<Command> queued = queuedLocks.isEmpty() ? null : queuedLocks.get(cell.key);
+        if (cell.isLockedBy(start) && queued != null && !queued.isEmpty()) {
+            cell.lock = queued.remove();
+        } else if (cell.isLockedBy(start)) {
             Waiters waiters = cell.lockWaiters;
             cell.lock = null;
             cell.lockWaiters = null;

@@ -1,0 +1,76 @@
+package io.lhstore.core.recovery;
+
+import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.Rows;
+import io.lhstore.core.replica.Machine;
+import io.lhstore.core.replica.Replica;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.StrandedTransaction;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.Objects;
+
+/** Reads all of one bucket's rows for proof that transactions committed whose primary records are lost. */
+final class CommitSearch {
+    private final Context context;
+    private final Range range;
+    private final LongSet starts;
+    private final Findings findings;
+    private final Runnable then;
+
+    private CommitSearch(Context context, Range range, LongSet starts, Findings findings, Runnable then) {
+        this.context = context;
+        this.range = range;
+        this.starts = starts;
+        this.findings = findings;
+        this.then = then;
+    }
+
+    /** The range counts as done only if the replica still had its rows when they were opened. */
+    @SuppressWarnings("ReferenceEquality") // Each snapshot that is installed has a machine of its own.
+    static void run(Context context, Replica replica, LongSet starts, Findings findings, Runnable then) {
+        Machine machine = replica.machine();
+        CommitSearch search =
+                new CommitSearch(context, Objects.requireNonNull(replica.range()), starts, findings, then);
+        context.rows.export(search.range, export -> {
+            if (replica.machine() == machine && search.range.equals(replica.range())) {
+                search.read(export);
+            } else {
+                search.close(export);
+            }
+        });
+    }
+
+    private void read(Rows.Export export) {
+        context.rows.inBulk(_ -> export.next(context.settings.getInt(Setting.BATCH_BYTES)), (List<RowChange> rows) -> {
+            for (RowChange row : rows) {
+                if (row instanceof RowChange.Version version && starts.contains(version.start()) && isReal(version)) {
+                    findings.add(StrandedTransaction.newBuilder()
+                            .setStart(version.start())
+                            .setCommit(version.commit())
+                            .build());
+                }
+            }
+            if (rows.isEmpty()) {
+                findings.done.add(range);
+                close(export);
+            } else {
+                read(export);
+            }
+        });
+    }
+
+    /** A bucket writes pages of its ledger by itself, at a pair of adjacent timestamps that may be anybody's. */
+    private static boolean isReal(RowChange.Version version) {
+        return !Notices.isInternal(version.key())
+                || !Notices.isPage(version.key())
+                || version.commit() != version.start() + 1;
+    }
+
+    private void close(Rows.Export export) {
+        context.rows.inBulk(_ -> export.close(), then);
+    }
+}

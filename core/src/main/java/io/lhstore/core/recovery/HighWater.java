@@ -1,0 +1,79 @@
+package io.lhstore.core.recovery;
+
+import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.replica.Machine;
+import io.lhstore.core.replica.Replica;
+import io.lhstore.core.replica.Replicas;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Messages;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.wire.Command;
+import io.lhstore.protocol.wire.Commands;
+import io.lhstore.protocol.wire.LogEntry;
+import io.lhstore.protocol.wire.LogRecord;
+import io.lhstore.protocol.wire.NamedHold;
+
+/** The highest timestamp that this node knows of, above which a lost oracle must resume. */
+public final class HighWater {
+    private static final int FEATURE_LEVEL = 3;
+
+    /** The mark in the log is this far ahead, and is moved when half of that is left. */
+    private static final long LEAD = Timestamps.ofMillis(4000);
+
+    /** In the year 2100. What a broken client sends must not use up the timestamps. */
+    private static final long LIMIT = Timestamps.ofMillis(4_102_444_800_000L);
+
+    private final Context context;
+    private long mark;
+
+    public HighWater(Context context) {
+        this.context = context;
+    }
+
+    /** A request or an answer has it. A read leaves no other trace that outlasts a restart. */
+    public void note(long timestamp) {
+        if (timestamp > mark - LEAD / 2 && timestamp > 0 && timestamp < LIMIT) {
+            mark = timestamp + LEAD;
+            if (context.layout.featureLevel() >= FEATURE_LEVEL) {
+                context.log.append(LogRecord.newBuilder().setHighWater(mark).build());
+            }
+        }
+    }
+
+    public long save() {
+        return mark;
+    }
+
+    public void restore(long saved) {
+        mark = Math.max(mark, saved);
+    }
+
+    /** Above all that the node has stored, held, leased or answered, and its clock. */
+    long gauge(Replicas replicas) {
+        long highest = Math.max(Math.max(mark, context.layout.fence()), Timestamps.ofMillis(context.clock.wall()));
+        for (NamedHold hold : context.layout.holds()) {
+            highest = Math.max(highest, hold.getTimestamp());
+        }
+        for (Replica replica : replicas.all()) {
+            highest = Math.max(highest, stored(replica));
+        }
+        return highest + Timestamps.ofMillis(context.settings.get(Setting.LEASE_MILLIS));
+    }
+
+    private static long stored(Replica replica) {
+        Machine machine = replica.machine();
+        long highest = machine == null ? 0 : machine.newestTimestamp();
+        if (machine instanceof Bucket bucket) {
+            highest = Math.max(
+                    Math.max(highest, bucket.fence()), bucket.availability().horizon());
+            for (LogEntry entry : replica.raft().state().getEntriesList()) {
+                for (Command command :
+                        Messages.parse(Commands.parser(), entry.getCommand()).getCommandsList()) {
+                    highest = Math.max(highest, Math.max(command.getStart(), command.getCommit()));
+                }
+            }
+        }
+        return highest;
+    }
+}

@@ -1,0 +1,99 @@
+package io.lhstore.core.recovery;
+
+import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.runtime.PeerContext;
+import io.lhstore.core.txn.BucketService;
+import io.lhstore.protocol.wire.Command;
+import io.lhstore.protocol.wire.RecoveryPlan;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.protocol.wire.StrandedTransaction;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+
+/** Ends the transactions that began before a recovery, as far as anybody knows their outcome. For one step. */
+final class OldLocks {
+    private final PeerContext context;
+    private final long timestamp;
+    private final LongSet asked = new LongOpenHashSet();
+
+    /** Their primaries can't tell. */
+    private final LongSet stranded = new LongOpenHashSet();
+
+    /** From start to commit timestamp, or to 0 for a rollback. */
+    private final Long2LongMap outcomes = new Long2LongOpenHashMap();
+
+    OldLocks(PeerContext context, RecoveryPlan plan) {
+        this.context = context;
+        timestamp = plan.getTimestamp();
+        plan.getTransactionsList().stream()
+                .filter(StrandedTransaction::getDecided)
+                .forEach(transaction -> outcomes.put(transaction.getStart(), transaction.getCommit()));
+    }
+
+    /** Returns whether no older transaction can commit here any more: it may have lost a lock with the disks. */
+    boolean seal(Bucket bucket, BucketService service) {
+        service.raiseFence(timestamp);
+        List<Command> primaries = old(bucket).stream()
+                .filter(lock -> isPrimary(lock) && lock.getStart() >= bucket.doubt())
+                .toList();
+        primaries.forEach(this::ask);
+        return bucket.fence() >= timestamp && primaries.isEmpty();
+    }
+
+    /** Returns whether only stranded locks are left, which are then among the findings. */
+    boolean settle(Bucket bucket, BucketService service, Findings findings) {
+        List<Command> locks = old(bucket);
+        for (Command lock : locks) {
+            if (outcomes.containsKey(lock.getStart())) {
+                service.settle(lock, outcomes.get(lock.getStart()));
+            } else {
+                ask(lock);
+            }
+        }
+        if (!seal(bucket, service) || !locks.stream().allMatch(lock -> stranded.contains(lock.getStart()))) {
+            return false;
+        }
+        for (Command lock : locks) {
+            findings.add(StrandedTransaction.newBuilder()
+                    .setStart(lock.getStart())
+                    .setPrimary(lock.getPrimary())
+                    .addLocked(lock.getKey())
+                    .setHoldsPrimary(isPrimary(lock))
+                    .build());
+        }
+        return true;
+    }
+
+    private List<Command> old(Bucket bucket) {
+        return bucket.locks().stream()
+                .filter(lock -> lock.getStart() < timestamp)
+                .toList();
+    }
+
+    private static boolean isPrimary(Command lock) {
+        return lock.getKey().equals(lock.getPrimary());
+    }
+
+    /** A primary that has not committed rolls back. */
+    private void ask(Command lock) {
+        long start = lock.getStart();
+        if (!asked.add(start)) {
+            return;
+        }
+        Request.Builder check = Request.newBuilder().setKey(lock.getPrimary()).setTimestamp(start);
+        check.getCheckBuilder().setAbort(Request.Check.Abort.ALWAYS);
+        context.questions.add(new PeerContext.Question(check.build(), answer -> {
+            if (answer.getCode() == Code.OK || answer.getCode() == Code.ROLLED_BACK) {
+                outcomes.put(start, answer.getTimestamp());
+            } else if (answer.getCode() == Code.TOO_OLD) {
+                stranded.add(start);
+            } else {
+                asked.remove(start);
+            }
+        }));
+    }
+}

@@ -1,0 +1,161 @@
+package io.lhstore.core.recovery;
+
+import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.replica.Rebuilder;
+import io.lhstore.core.replica.Replica;
+import io.lhstore.core.replica.Replicas;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.PeerContext;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.txn.BucketService;
+import io.lhstore.protocol.Generations;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.RecoveryPlans;
+import io.lhstore.protocol.wire.Lineage;
+import io.lhstore.protocol.wire.Placement;
+import io.lhstore.protocol.wire.RecoveryPlan;
+import io.lhstore.protocol.wire.RecoveryReport;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.protocol.wire.StrandedTransaction;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** This node's part in the table's recovery. It keeps nothing that it can't work out again after a restart. */
+public final class RecoveryDuties {
+    /** Every node reports all that it has done, so reports are rarer in a large cluster. */
+    private static final int REPORT_MILLIS_PER_NODE = 2;
+
+    private final Context context;
+    private final Replicas replicas;
+    private final HighWater highWater;
+    private final Function<Lineage, @Nullable String> adopt;
+
+    private RecoveryPlan plan = RecoveryPlan.getDefaultInstance();
+    private Findings findings = new Findings();
+    private OldLocks locks;
+    private boolean searching;
+    private long nextAt;
+
+    /** @param adopt moves the node on to a generation, or says why it can't */
+    public RecoveryDuties(
+            Context context, Replicas replicas, HighWater highWater, Function<Lineage, @Nullable String> adopt) {
+        this.context = context;
+        this.replicas = replicas;
+        this.highWater = highWater;
+        this.adopt = adopt;
+        locks = new OldLocks(context, plan);
+    }
+
+    /** With no control group to record it, a plan is recorded in the very step that rebuilds one. */
+    public Response.Builder rebuildControl(RecoveryPlan order) {
+        Response.Builder answer = Response.newBuilder();
+        Rebuilder rebuilder = new Rebuilder(context, replicas, order);
+        if (context.generation() == RecoveryPlans.id(order)) {
+            return answer;
+        } else if (context.layout.version() < order.getTableVersion()) {
+            return answer.setCode(Code.RETRY).setDetail("node " + context.self() + " has yet to get the newest table");
+        } else if (!rebuilder.isLost(Groups.CONTROL)) {
+            return answer.setCode(Code.INVALID).setDetail("the control group is not lost, or not to be rebuilt here");
+        }
+        String problem = adopt.apply(order.getLineage());
+        if (context.generation() != RecoveryPlans.id(order)) {
+            return answer.setCode(Code.INVALID).setDetail(problem != null ? problem : "a later recovery has begun");
+        }
+        rebuilder.rebuildControl();
+        return answer;
+    }
+
+    public void tick() {
+        RecoveryPlan recorded = context.layout.recovery();
+        if (!RecoveryPlans.isSameStep(recorded, plan)) {
+            plan = recorded;
+            findings = new Findings();
+            locks = new OldLocks(context, plan);
+            nextAt = 0;
+            var unused = adopt.apply(plan.getLineage());
+        }
+        // The generation may be ahead of the table, and then this plan has been replaced.
+        if (!RecoveryPlans.isRunning(plan)
+                || context.generation() != RecoveryPlans.id(plan)
+                || context.now() < nextAt) {
+            return;
+        }
+        nextAt = context.now()
+                + Math.max(
+                        context.settings.get(Setting.HEARTBEAT_MILLIS),
+                        (long) REPORT_MILLIS_PER_NODE * context.layout.members().size());
+        RecoveryReport.Builder report = RecoveryReport.newBuilder()
+                .setId(RecoveryPlans.id(plan))
+                .setStep(plan.getStep())
+                .setNode(context.self());
+        work(report);
+        report.addAllRanges(findings.done.encode()).addAllTransactions(findings.transactions());
+        Request.Builder request = Request.newBuilder();
+        request.getAdminBuilder().setRecoveryReport(report);
+        context.log.afterSync(() -> context.questions.add(new PeerContext.Question(request.build(), _ -> {})));
+    }
+
+    private void work(RecoveryReport.Builder report) {
+        Rebuilder rebuilder = new Rebuilder(context, replicas, plan);
+        switch (plan.getStage()) {
+            case GAUGING -> report.setHighest(highWater.gauge(replicas));
+            case TIMING -> rebuilder.rebuildOracle();
+            case SEALING -> {
+                rebuilder.lostBuckets().forEach(lost -> findings.done.add(Range.of(lost.getGroup(), lost.getLevel())));
+                forEachLed(locks::seal);
+            }
+            case REBUILDING -> {
+                rebuilder.rebuildBuckets();
+                forEachLed((bucket, service) -> locks.settle(bucket, service, findings) && isInTable(bucket));
+            }
+            case SEARCHING -> search();
+            case SETTLING -> forEachLed((bucket, service) -> locks.settle(bucket, service, findings));
+            case DONE, UNRECOGNIZED -> {}
+        }
+    }
+
+    private void forEachLed(BiPredicate<Bucket, BucketService> finishes) {
+        for (Replica replica : replicas.all()) {
+            if (replica.service() instanceof BucketService service
+                    && replica.machine() instanceof Bucket bucket
+                    && !findings.done.covers(bucket.range())
+                    && finishes.test(bucket, service)) {
+                findings.done.add(bucket.range());
+            }
+        }
+    }
+
+    /** Until the table shows a rebuilt bucket's new home, clients can't find it. */
+    private boolean isInTable(Bucket bucket) {
+        Placement placement = context.layout.placement(bucket.number());
+        long index = replicas.obtain(bucket.number()).raft().applied();
+        return RecoveryPlans.find(plan, bucket.number()).isEmpty()
+                || (placement != null && !Generations.isReplaced(placement.getConfigIndex(), index));
+    }
+
+    /** One bucket at a time, and each only where it is led. */
+    private void search() {
+        if (searching || plan.getStage() != RecoveryPlan.Stage.SEARCHING) {
+            return;
+        }
+        for (Replica replica : replicas.all()) {
+            Range range = replica.range();
+            if (replica.service() != null && range != null && !findings.done.covers(range)) {
+                searching = true;
+                LongOpenHashSet starts = LongOpenHashSet.toSet(plan.getTransactionsList().stream()
+                        .filter(transaction -> !transaction.getDecided())
+                        .mapToLong(StrandedTransaction::getStart));
+                CommitSearch.run(context, replica, starts, findings, () -> {
+                    searching = false;
+                    search();
+                });
+                return;
+            }
+        }
+    }
+}

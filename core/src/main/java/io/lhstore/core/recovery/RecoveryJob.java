@@ -1,0 +1,161 @@
+package io.lhstore.core.recovery;
+
+import io.lhstore.core.replica.Tenure;
+import io.lhstore.core.runtime.Call;
+import io.lhstore.core.runtime.PeerContext;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.Lineages;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.RecoveryPlans;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.RecoveryPlan;
+import io.lhstore.protocol.wire.RecoveryPlan.Stage;
+import io.lhstore.protocol.wire.RecoveryReport;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.protocol.wire.StrandedTransaction;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the table's recovery from stage to stage, for one tenure of the control group's leader. All that must last is
+ * in the table: nodes repeat their reports, so any later leader carries on.
+ */
+public final class RecoveryJob {
+    private final Layout layout;
+    private final Tenure tenure;
+    private final PeerContext context;
+
+    private @Nullable RecoveryPlan ordered;
+
+    /** The step to which all that follows belongs. */
+    private RecoveryPlan heardFor = RecoveryPlan.getDefaultInstance();
+
+    private Findings findings = new Findings();
+
+    private final Set<Integer> reporters = new HashSet<>();
+    private long highest;
+    private long timestamp;
+    private boolean askingOracle;
+
+    /** The caller keeps {@code layout} at the applied table. */
+    public RecoveryJob(Layout layout, Tenure tenure) {
+        this.layout = layout;
+        this.tenure = tenure;
+        context = tenure.context();
+    }
+
+    public void serve(Call call) {
+        if (call.request().getAdmin().hasRecover()) {
+            order(call);
+        } else {
+            hear(call);
+        }
+    }
+
+    /** OK means that a coming change will show the plan, unless another is recorded or this leader deposed first. */
+    private void order(Call call) {
+        RecoveryPlan plan = call.request().getAdmin().getRecover();
+        if (RecoveryPlans.id(plan) == RecoveryPlans.id(layout.recovery())) {
+            call.reply(Code.OK);
+        } else if (isNext(plan)) {
+            ordered = plan;
+            call.reply(Code.OK);
+        } else {
+            call.reply(Code.INVALID, "another recovery has begun since this one was planned: run the command again");
+        }
+    }
+
+    private boolean isNext(RecoveryPlan plan) {
+        RecoveryPlan last = layout.recovery();
+        return RecoveryPlans.id(plan) != RecoveryPlans.id(last)
+                && Lineages.includes(plan.getLineage(), context.generation())
+                && (!last.hasLineage() || Lineages.includes(plan.getLineage(), RecoveryPlans.id(last)));
+    }
+
+    private void hear(Call call) {
+        RecoveryReport report = call.request().getAdmin().getRecoveryReport();
+        RecoveryPlan plan = current();
+        if (report.getId() == RecoveryPlans.id(plan) && report.getStep() == plan.getStep()) {
+            reporters.add(report.getNode());
+            highest = Math.max(highest, report.getHighest());
+            findings.done.addEncoded(report.getRangesList());
+            report.getTransactionsList().forEach(findings::add);
+        }
+        call.reply(Code.OK);
+    }
+
+    /** The plan that the table should have next, or null. It must apply before the next call. */
+    public @Nullable RecoveryPlan nextChange() {
+        RecoveryPlan order = ordered;
+        ordered = null;
+        if (order != null && isNext(order)) {
+            return order;
+        }
+        RecoveryPlan plan = current();
+        if (!RecoveryPlans.isRunning(plan) || context.generation() != RecoveryPlans.id(plan)) {
+            return null;
+        }
+        RecoveryPlan.Builder next = next(plan);
+        return next == null ? null : next.setStep(plan.getStep() + 1).build();
+    }
+
+    private RecoveryPlan current() {
+        if (!RecoveryPlans.isSameStep(heardFor, layout.recovery())) {
+            heardFor = layout.recovery();
+            findings = new Findings();
+            reporters.clear();
+            timestamp = 0;
+        }
+        return heardFor;
+    }
+
+    private RecoveryPlan.@Nullable Builder next(RecoveryPlan plan) {
+        if (plan.getStage() == Stage.GAUGING) {
+            return isGauged(plan) ? plan.toBuilder().setStage(Stage.TIMING).setHighest(highest) : null;
+        } else if (plan.getStage() == Stage.TIMING) {
+            askOracle(plan);
+            return timestamp == 0
+                    ? null
+                    : plan.toBuilder().setStage(Stage.SEALING).setTimestamp(timestamp);
+        } else if (!findings.done.covers(Range.ALL)) {
+            return null;
+        } else if (plan.getStage() == Stage.SEALING) {
+            return plan.toBuilder().setStage(Stage.REBUILDING);
+        }
+        plan.getTransactionsList().forEach(findings::add);
+        RecoveryPlan.Builder next = plan.toBuilder().clearTransactions().addAllTransactions(findings.transactions());
+        if (plan.getStage() == Stage.SEARCHING) {
+            next.getTransactionsBuilderList().forEach(transaction -> transaction.setDecided(true));
+            return next.setStage(Stage.SETTLING);
+        }
+        boolean settled = findings.transactions().stream().allMatch(StrandedTransaction::getDecided);
+        return next.setStage(settled ? Stage.DONE : Stage.SEARCHING);
+    }
+
+    private boolean isGauged(RecoveryPlan plan) {
+        return RecoveryPlans.find(plan, Groups.ORACLE).isEmpty()
+                || layout.members().stream()
+                        .filter(member -> member.getState() != Member.State.REMOVED)
+                        .map(Member::getId)
+                        .allMatch(id ->
+                                reporters.contains(id) || plan.getLostList().contains(id));
+    }
+
+    private void askOracle(RecoveryPlan plan) {
+        if (askingOracle || timestamp != 0) {
+            return;
+        }
+        askingOracle = true;
+        Request.Builder request = Request.newBuilder();
+        request.getTimestampsBuilder().setCount(1);
+        context.questions.add(new PeerContext.Question(request.build(), tenure.whileLasting(answer -> {
+            askingOracle = false;
+            if (answer.getCode() == Code.OK && RecoveryPlans.isSameStep(plan, current())) {
+                timestamp = answer.getTimestamp();
+            }
+        })));
+    }
+}

@@ -1,0 +1,75 @@
+package io.lhstore.protocol;
+
+import io.lhstore.protocol.wire.LostGroup;
+import io.lhstore.protocol.wire.RecoveryPlan;
+import io.lhstore.protocol.wire.RecoveryPlanOrBuilder;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link RecoveryPlan} implies. The default plan is that of a cluster that was never recovered. */
+public final class RecoveryPlans {
+    private RecoveryPlans() {}
+
+    public static long id(RecoveryPlanOrBuilder plan) {
+        return Lineages.current(plan.getLineage());
+    }
+
+    public static boolean isRunning(RecoveryPlan plan) {
+        return plan.hasLineage() && plan.getStage() != RecoveryPlan.Stage.DONE;
+    }
+
+    public static boolean isSameStep(RecoveryPlan one, RecoveryPlan other) {
+        return id(one) == id(other) && one.getStep() == other.getStep();
+    }
+
+    public static List<Integer> givenUp(RecoveryPlan plan) {
+        int count = plan.getLineage().getGenerationsCount();
+        return count == 0
+                ? List.of()
+                : plan.getLineage().getGenerations(count - 1).getGivenUpList();
+    }
+
+    /** Present if this plan rebuilds the group. */
+    public static Optional<LostGroup> find(RecoveryPlan plan, int group) {
+        return plan.getGroupsList().stream()
+                .filter(lost -> lost.getGroup() == group && lost.getHost() != 0)
+                .findFirst();
+    }
+
+    /** For people. */
+    public static String describe(RecoveryPlan plan) {
+        return "recovery %x is ".formatted(id(plan))
+                + switch (plan.getStage()) {
+                    case GAUGING -> "asking every node for its highest timestamp";
+                    case TIMING -> "waiting for the oracle";
+                    case SEALING -> "ending the transactions that began before it, in every bucket that is not lost";
+                    case REBUILDING -> "rebuilding the lost buckets";
+                    case SEARCHING -> "searching every bucket for commits whose records are lost";
+                    case SETTLING -> "settling the transactions whose records are lost";
+                    case DONE, UNRECOGNIZED -> "done";
+                };
+    }
+
+    /** What is wrong with a new plan, or null. */
+    static @Nullable String problem(RecoveryPlan plan) {
+        int generation = Generations.of(plan.getFirstIndex());
+        boolean valid = plan.getLineage().getGenerationsCount() > 0
+                && generation > 0
+                && generation <= Generations.LAST
+                && plan.getStage() == RecoveryPlan.Stage.GAUGING
+                && plan.getTimestamp() == 0
+                && plan.getGroupsList().stream().allMatch(RecoveryPlans::isGroup);
+        return valid
+                ? Lineages.problem(plan.getLineage())
+                : "the plan has begun already, or its generation or a group is out of range";
+    }
+
+    private static boolean isGroup(LostGroup group) {
+        int level = group.getLevel();
+        return level >= 0
+                && level < Integer.SIZE - 1
+                && group.getGroup() >= Groups.ORACLE
+                && group.getGroup() < 1 << level;
+    }
+}
