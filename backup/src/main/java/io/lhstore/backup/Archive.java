@@ -12,7 +12,7 @@ interface Archive {
         if (url.startsWith("file:///")) {
             return new FolderArchive(Path.of(url.substring("file://".length())));
         } else if (url.matches("s3://[\\w.-]+(/.*)?")) {
-            return new S3Archive(url);
+            return new S3Archive(url, S3Connection.ofProcess());
         }
         throw new IllegalArgumentException("a backup's URL is s3://BUCKET/PATH or file:///PATH");
     }

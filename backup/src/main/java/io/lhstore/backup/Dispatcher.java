@@ -2,6 +2,8 @@ package io.lhstore.backup;
 
 import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.ConflictException;
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.admin.UnfitNodeException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Copying.SilentNodeException;
 import io.lhstore.protocol.wire.Errand;
@@ -16,6 +18,8 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -29,11 +33,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gets every part done. Each goes to the worker that has its rows, and one that runs out takes over from the slowest.
- * A worker that fails sits out the round, and another round takes what is left, with whoever is up by then.
+ * A worker that fails sits out the round, and another round takes what is left, with whoever is up by then. One that
+ * the place does not let in sits out the job. A part that two workers have given up on ends the job.
  */
 final class Dispatcher {
     private static final int PARTS_PER_WORKER = 4;
-    private static final int FRUITLESS_ROUNDS = 2;
+    private static final int FRUITLESS_ROUNDS = 5;
     private static final int BEAT_SECONDS = 2;
 
     /** Each attempt asks for an errand of its own. */
@@ -48,6 +53,13 @@ final class Dispatcher {
     private final List<Part> parts;
     private final Map<Integer, Result> results = new ConcurrentHashMap<>();
     private final Map<String, Deque<Integer>> queues = new HashMap<>();
+    /** The parts that a worker has given up on, and which worker that was. */
+    private final Map<Integer, String> givenUp = new HashMap<>();
+
+    private final Deque<Integer> secondTries = new ArrayDeque<>();
+    private final Set<String> unfit = ConcurrentHashMap.newKeySet();
+    private final Map<String, String> troubles = new ConcurrentSkipListMap<>();
+    private volatile boolean alone;
     private volatile @Nullable Exception failure;
     private volatile boolean stopped;
 
@@ -63,24 +75,27 @@ final class Dispatcher {
         tally.update(state -> state.setKeys(0).setBytes(0).setPartsDone(0).setParts(parts.size()));
         for (int round = 0, fruitless = 0; results.size() < parts.size(); round++) {
             int before = results.size();
-            round(round == 0, beat);
+            Crew.Roll roll = crew.roll();
+            round(roll, round == 0, beat);
             fruitless = results.size() > before ? 0 : fruitless + 1;
-            if (stopped || fruitless == FRUITLESS_ROUNDS) {
+            if (stopped || fruitless == FRUITLESS_ROUNDS || (fruitless > 0 && unfit.containsAll(roll.workers()))) {
                 switch (failure) {
+                    case UnfitNodeException e -> throw new RefusedException(String.valueOf(e.getMessage()));
                     case IOException e -> throw e;
                     case RuntimeException e -> throw e;
                     case null, default -> throw new UnavailableException("no storage node is up");
                 }
             }
         }
+        tally.update(state -> state.addAllWarnings(troubles.values()));
         return IntStream.range(0, parts.size()).mapToObj(results::get).toList();
     }
 
     /** After the first round, the nearest worker is the one that has just failed, as likely as not. */
-    private void round(boolean byNearness, Consumer<Map<Integer, Result>> beat) throws InterruptedIOException {
-        Crew.Roll roll = crew.roll();
+    private void round(Crew.Roll roll, boolean byNearness, Consumer<Map<Integer, Result>> beat)
+            throws InterruptedIOException {
         List<Integer> left = new ArrayList<>(IntStream.range(0, parts.size())
-                .filter(part -> !results.containsKey(part))
+                .filter(part -> !results.containsKey(part) && !secondTries.contains(part))
                 .boxed()
                 .toList());
         // Neighbours would all be loaded into one bucket of a cluster that has yet to split.
@@ -92,6 +107,8 @@ final class Dispatcher {
         }
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             List<String> workers = new ArrayList<>(roll.workers());
+            workers.removeAll(unfit);
+            alone = workers.size() == 1;
             Collections.shuffle(workers);
             for (int slot = 0; slot < PARTS_PER_WORKER; slot++) {
                 for (String worker : workers) {
@@ -131,9 +148,14 @@ final class Dispatcher {
                         .setId(ThreadLocalRandom.current().nextLong())
                         .setUrl(job.getUrl())
                         .setSkipUnavailable(job.getSkipUnavailable())
+                        // Two tries share the timeout. What may be skipped gets only one.
+                        .setTimeoutMillis(Math.ceilDiv(job.getTimeoutMillis(), alone || job.getSkipUnavailable() ? 1 : 2))
                         .build();
                 ErrandState end = crew.run(worker, errand, attempt);
                 attempt.accept(end);
+                if (end.getFile().isEmpty() && (errand.hasSave() || tally.state().getChecking())) {
+                    throw new UnfitNodeException(worker + ": its release is too old for this backup");
+                }
                 results.put(
                         part,
                         new Result(
@@ -142,23 +164,42 @@ final class Dispatcher {
                                         : errand.getRead().getFile(),
                                 end));
                 tally.update(state -> state.setPartsDone(results.size()));
-            } catch (IOException | UnavailableException | SilentNodeException e) {
-                fail(
-                        e instanceof SilentNodeException ? new UnavailableException(String.valueOf(e.getMessage())) : e,
-                        false);
-                tally.subtract(attempt.counted);
-                return;
+                continue;
+            } catch (SilentNodeException e) {
+                fail(new UnavailableException(String.valueOf(e.getMessage())), false);
+            } catch (UnfitNodeException e) {
+                unfit.add(worker);
+                troubles.put(worker, String.valueOf(e.getMessage()));
+                fail(e, false);
+            } catch (IOException | UnavailableException e) {
+                giveUp(worker, part, e);
             } catch (RuntimeException e) {
                 fail(e, true);
             }
+            tally.subtract(attempt.counted);
+            return;
         }
+    }
+
+    /** The worker has waited as long as it may, for a bucket or for the place. The cause may still lie with itself. */
+    private synchronized void giveUp(String worker, int part, Exception cause) {
+        troubles.put(worker, String.valueOf(cause.getMessage()));
+        fail(cause, givenUp.put(part, worker) != null || alone);
+        secondTries.add(part);
     }
 
     private synchronized @Nullable Integer take(String worker, boolean fromAnybody) {
         Deque<Integer> own = queues.get(worker);
         if (stopped) {
             return null;
-        } else if (own != null && !own.isEmpty()) {
+        }
+        for (Integer part : secondTries) {
+            if (alone || !worker.equals(givenUp.get(part))) {
+                secondTries.remove(part);
+                return part;
+            }
+        }
+        if (own != null && !own.isEmpty()) {
             return own.remove();
         }
         return fromAnybody

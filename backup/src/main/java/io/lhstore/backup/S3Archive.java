@@ -4,86 +4,50 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.net.URI;
+import java.security.MessageDigest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
-import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
-import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
-import software.amazon.awssdk.profiles.ProfileFile;
-import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
-/** Objects under one prefix. Keys, region and endpoint come from the process's environment, and from nowhere else. */
+/** Objects under one prefix. */
 final class S3Archive implements Archive {
-    /** A file may have 10,000 pieces, and each but the last at least 5 MiB. */
-    private static final int PIECE_BYTES = 8 << 20;
+    /** Each piece of a file but the last must have at least 5 MiB. */
+    private static final int LEAST_PIECE_BYTES = 8 << 20;
 
-    private static @Nullable S3Client shared;
-
-    private final S3Client s3 = client();
+    private final S3Connection connection;
     private final String url;
     private final String bucket;
     private final String prefix;
 
-    S3Archive(String url) {
+    S3Archive(String url, S3Connection connection) {
+        this.connection = connection;
         this.url = url;
         String[] parts = (url + "/").substring("s3://".length()).split("/+", 2);
         bucket = parts[0];
         prefix = parts[1].replaceFirst("/+$", "/");
     }
 
-    /** Everything that the SDK would otherwise look for, in the end at a metadata address, is given to it. */
-    private static synchronized S3Client client() {
-        if (shared == null) {
-            if (variable("AWS_ACCESS_KEY_ID").isEmpty()
-                    || variable("AWS_SECRET_ACCESS_KEY").isEmpty()) {
-                throw new IllegalArgumentException(
-                        "no keys for S3: start every node with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY set");
-            }
-            S3ClientBuilder builder = S3Client.builder()
-                    .httpClientBuilder(UrlConnectionHttpClient.builder())
-                    .credentialsProvider(EnvironmentVariableCredentialsProvider.create())
-                    .region(Region.of(
-                            variable("AWS_REGION", "AWS_DEFAULT_REGION").orElse("us-east-1")))
-                    .defaultsMode(DefaultsMode.STANDARD)
-                    .overrideConfiguration(options ->
-                            options.defaultProfileFile(ProfileFile.aggregator().build()))
-                    // The backup has its own checksums, and not every server knows these.
-                    .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-                    .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
-            variable("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL")
-                    .ifPresent(endpoint ->
-                            builder.endpointOverride(URI.create(endpoint)).forcePathStyle(true));
-            shared = builder.build();
-        }
-        return shared;
-    }
-
-    private static Optional<String> variable(String... names) {
-        return Stream.of(names)
-                .map(System::getenv)
-                .filter(value -> value != null && !value.isBlank())
-                .findFirst();
+    /** A file may have 10,000 pieces, and a piece is kept in memory, so they grow with the file. */
+    static int pieceBytes(long sentBytes) {
+        return Math.clamp(sentBytes / 1500, LEAST_PIECE_BYTES, 1 << 30);
     }
 
     @Override
     public Set<String> list() throws IOException {
-        return ask(() -> s3.listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix)).contents().stream()
+        return ask(s3 -> s3.listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix)).contents().stream()
                 .map(object -> object.key().substring(prefix.length()))
                 .filter(name -> !name.isEmpty())
                 .collect(Collectors.toSet()));
@@ -91,7 +55,7 @@ final class S3Archive implements Archive {
 
     @Override
     public InputStream read(String name) throws IOException {
-        return ask(() -> s3.getObject(get -> get.bucket(bucket).key(prefix + name)));
+        return new Download(prefix + name);
     }
 
     @Override
@@ -106,12 +70,17 @@ final class S3Archive implements Archive {
         }
     }
 
+    /** If the reply is lost, the next attempt finds the file there, and the caller reads whose it is. */
     @Override
     public boolean claim(String name, byte[] content) throws IOException {
-        return ask(() -> {
+        return ask(s3 -> {
             try {
                 s3.putObject(
-                        put -> put.bucket(bucket).key(prefix + name).ifNoneMatch("*"), RequestBody.fromBytes(content));
+                        put -> put.bucket(bucket)
+                                .key(prefix + name)
+                                .ifNoneMatch("*")
+                                .contentMD5(md5(content, content.length)),
+                        RequestBody.fromBytes(content));
                 return true;
             } catch (S3Exception e) {
                 if (e.statusCode() == 412) {
@@ -122,25 +91,71 @@ final class S3Archive implements Archive {
         });
     }
 
-    /** Of a server's refusal only the code is passed on, since its text may quote a key. */
-    private <T> T ask(Supplier<T> request) throws IOException {
-        try {
-            return request.get();
-        } catch (S3Exception e) {
-            String message = url + ": S3 answered " + e.statusCode() + " "
-                    + e.awsErrorDetails().errorCode();
-            if (Set.of(301, 401, 403, 404).contains(e.statusCode())) {
-                throw new IllegalArgumentException(message + ": check the bucket, and the nodes' keys and region");
-            }
-            throw new IOException(message);
-        } catch (SdkException e) {
-            throw new IOException(url + ": " + e.getMessage());
-        }
+    private <T> T ask(Function<S3Client, T> request) throws IOException {
+        return connection.ask(url, request);
+    }
+
+    /** A bucket with Object Lock takes no upload without it. */
+    private static String md5(byte[] bytes, int size) {
+        MessageDigest digest = Contents.digest("MD5");
+        digest.update(bytes, 0, size);
+        return Base64.getEncoder().encodeToString(digest.digest());
     }
 
     @Override
     public String toString() {
         return url;
+    }
+
+    /** The SDK's retries end with a reply's headers, so this goes on from where a body broke off. */
+    private final class Download extends InputStream {
+        private final String key;
+        private final long size;
+        private ResponseInputStream<GetObjectResponse> body;
+        private long offset;
+
+        Download(String key) throws IOException {
+            this.key = key;
+            body = ask(s3 -> s3.getObject(get -> get.bucket(bucket).key(key)));
+            Long length = body.response().contentLength();
+            size = length == null ? Long.MAX_VALUE : length;
+        }
+
+        @Override
+        public int read() throws IOException {
+            byte[] one = new byte[1];
+            return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
+        }
+
+        @Override
+        public int read(byte[] bytes, int at, int length) throws IOException {
+            long began = System.nanoTime();
+            while (true) {
+                try {
+                    int count = body.read(bytes, at, length);
+                    offset += Math.max(count, 0);
+                    return count;
+                } catch (IOException e) {
+                    body.abort();
+                    long waited = System.nanoTime() - began;
+                    if (waited > connection.patience().toNanos()) {
+                        throw new IOException(url + ": " + e.getMessage());
+                    }
+                    LockSupport.parkNanos(Math.min(waited, Duration.ofSeconds(1).toNanos()));
+                    body = ask(s3 -> s3.getObject(get -> get.bucket(bucket).key(key).range("bytes=" + offset + "-")));
+                }
+            }
+        }
+
+        /** Closing alone would read all the rest. */
+        @Override
+        public void close() throws IOException {
+            if (offset < size) {
+                body.abort();
+            } else {
+                body.close();
+            }
+        }
     }
 
     /** A small file is one request, and a large one a multipart upload. */
@@ -149,6 +164,7 @@ final class S3Archive implements Archive {
         private final List<CompletedPart> pieces = new ArrayList<>();
         private byte[] buffer = new byte[0];
         private int size;
+        private long sent;
         private @Nullable String id;
 
         Upload(String key) {
@@ -163,12 +179,12 @@ final class S3Archive implements Archive {
         @Override
         public void write(byte[] bytes, int offset, int length) throws IOException {
             for (int done = 0; done < length; ) {
-                if (size == PIECE_BYTES) {
+                if (size == pieceBytes(sent)) {
                     sendPiece();
                 }
-                int count = Math.min(length - done, PIECE_BYTES - size);
+                int count = Math.min(length - done, pieceBytes(sent) - size);
                 if (size + count > buffer.length) {
-                    buffer = Arrays.copyOf(buffer, Math.min(PIECE_BYTES, 4 * (size + count)));
+                    buffer = Arrays.copyOf(buffer, (int) Math.min(pieceBytes(sent), 4L * (size + count)));
                 }
                 System.arraycopy(bytes, offset + done, buffer, size, count);
                 size += count;
@@ -178,36 +194,61 @@ final class S3Archive implements Archive {
 
         void complete() throws IOException {
             if (id == null) {
-                ask(() -> s3.putObject(put -> put.bucket(bucket).key(key), body()));
+                ask(s3 -> s3.putObject(put -> put.bucket(bucket).key(key).contentMD5(md5(buffer, size)), body()));
                 return;
             }
             sendPiece();
-            ask(() -> s3.completeMultipartUpload(
-                    end -> end.bucket(bucket).key(key).uploadId(id).multipartUpload(all -> all.parts(pieces))));
+            try {
+                ask(s3 -> s3.completeMultipartUpload(
+                        end -> end.bucket(bucket).key(key).uploadId(id).multipartUpload(all -> all.parts(pieces))));
+            } catch (PlaceRefusedException e) {
+                // After a lost reply, the next attempt finds no such upload. Nobody else writes to this name.
+                if (!isThere()) {
+                    throw e;
+                }
+            }
         }
 
+        private boolean isThere() throws IOException {
+            return ask(s3 -> s3.listObjectsV2(list -> list.bucket(bucket).prefix(key))).contents().stream()
+                    .anyMatch(object -> object.key().equals(key) && object.size() == sent);
+        }
+
+        /** It is only tidying, and so is not waited for long. */
         void abort(Exception cause) {
             try {
                 if (id != null) {
-                    s3.abortMultipartUpload(
-                            abort -> abort.bucket(bucket).key(key).uploadId(id));
+                    ask(s3 -> s3.abortMultipartUpload(abort -> abort.bucket(bucket)
+                            .key(key)
+                            .uploadId(id)
+                            .overrideConfiguration(options -> options.apiCallTimeout(connection.timeout()))));
                 }
-            } catch (SdkException e) {
+            } catch (IOException e) {
                 cause.addSuppressed(e);
             }
         }
 
         private void sendPiece() throws IOException {
             if (id == null) {
-                id = ask(() -> s3.createMultipartUpload(
+                id = ask(s3 -> s3.createMultipartUpload(
                                 start -> start.bucket(bucket).key(key)))
                         .uploadId();
             }
             int number = pieces.size() + 1;
-            String tag = ask(() -> s3.uploadPart(
-                            piece -> piece.bucket(bucket).key(key).uploadId(id).partNumber(number), body()))
+            int longer = Math.max(1, size / LEAST_PIECE_BYTES);
+            String tag = ask(s3 -> s3.uploadPart(
+                            piece -> piece.bucket(bucket)
+                                    .key(key)
+                                    .uploadId(id)
+                                    .partNumber(number)
+                                    .contentMD5(md5(buffer, size))
+                                    .overrideConfiguration(options -> options.apiCallAttemptTimeout(
+                                                    connection.timeout().multipliedBy(longer))
+                                            .apiCallTimeout(connection.patience().multipliedBy(longer))),
+                            body()))
                     .eTag();
             pieces.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
+            sent += size;
             size = 0;
         }
 

@@ -1,6 +1,7 @@
 package io.lhstore.cli;
 
 import io.lhstore.cli.text.BadInputException;
+import io.lhstore.cli.text.Escapes;
 import io.lhstore.client.Gap;
 import io.lhstore.client.Gaps;
 import io.lhstore.client.Key;
@@ -23,7 +24,7 @@ final class ScanOptions {
     @Option(names = "--column-prefix", paramLabel = "P", description = "Only columns that start so.")
     String columnPrefix = "";
 
-    @Option(names = "--after-row", paramLabel = "ROW", description = "Go on after the key that a scan gave last.")
+    @Option(names = "--after-row", paramLabel = "ROW", description = "Go on after the key that a scan gave last, written as scan prints it.")
     @Nullable
     String afterRow;
 
@@ -49,7 +50,9 @@ final class ScanOptions {
                 .part(Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]))
                 .rowPrefix(rowPrefix)
                 .columnPrefix(columnPrefix);
-        scan = afterRow == null ? scan : scan.after(Key.of(afterRow, afterColumn == null ? "" : afterColumn));
+        if (afterRow != null) {
+            scan = scan.after(Key.of(Escapes.unescape(afterRow), Escapes.unescape(afterColumn == null ? "" : afterColumn)));
+        }
         return skipUnavailable ? scan.skipUnavailable(gaps) : scan;
     }
 

@@ -55,7 +55,8 @@ public final class Escapes {
         return words;
     }
 
-    private static byte[] unescape(String text) {
+    /** Undoes {@link #escape}. */
+    public static byte[] unescape(String text) {
         ByteArrayOutputStream out = new ByteArrayOutputStream(text.length());
         Matcher escape = ESCAPE.matcher(text);
         int at = 0;
