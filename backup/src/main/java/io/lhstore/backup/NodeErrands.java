@@ -11,6 +11,7 @@ import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.RestorePlan;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.Map;
@@ -126,15 +127,22 @@ public final class NodeErrands {
             } catch (NoSuchFileException e) {
                 end = refusal(
                         e.getMessage() + ": no such file or folder at " + address + ", and every node must see it");
+            } catch (PlaceRefusedException | AccessDeniedException e) {
+                end = trouble(Errands.explain(e), true);
             } catch (IOException | RuntimeException | Error e) {
                 String cause = Errands.explain(e);
-                end = Errands.isRefusal(e)
-                        ? refusal(cause)
-                        : Response.newBuilder()
-                                .setErrand(ErrandState.newBuilder()
-                                        .setTrouble(isPart(errand) ? address + ": " + cause : cause))
-                                .build();
+                end = Errands.isRefusal(e) ? refusal(cause) : trouble(cause, false);
             }
+        }
+
+        /** A director passes on its workers' troubles, which name them already. */
+        private Response trouble(String cause, boolean unfit) {
+            boolean named = !isPart(errand) && !unfit;
+            return Response.newBuilder()
+                    .setErrand(ErrandState.newBuilder()
+                            .setTrouble(named ? cause : address + ": " + cause)
+                            .setUnfit(unfit))
+                    .build();
         }
 
         private static Response refusal(String reason) {

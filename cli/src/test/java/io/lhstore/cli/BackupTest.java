@@ -187,7 +187,12 @@ class BackupTest {
             Cli cli = new Cli(folder, cluster.addresses());
             Cli.Result backup = cli.run("backup", "backup", "--skip-unavailable", "--timeout", "3s");
             backup.ok();
-            assertThat(backup.err()).contains("left out: " + expected.list().getFirst());
+            for (Cli.Result result : List.of(backup, cli.run("restore", "backup", "--check"))) {
+                result.ok();
+                assertThat(result.err())
+                        .contains("the backup is partial", "left out: " + expected.list().getFirst())
+                        .doesNotContain("whole");
+            }
 
             try (LocalCluster other = cluster("second", 1, 1);
                     Store target = other.builder().connect()) {

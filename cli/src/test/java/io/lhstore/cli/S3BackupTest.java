@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.lhstore.client.Entry;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Store;
+import io.lhstore.client.admin.Backups;
 import io.lhstore.server.FreePorts;
 import java.io.File;
 import java.io.IOException;
@@ -129,8 +130,36 @@ class S3BackupTest {
         }
     }
 
+    @Test
+    void theOthersDoTheWorkOfANodeWithAWrongKeyAndItIsNamed() throws IOException {
+        String good = startNode(SECRET);
+        String bad = startNode("wrong-" + SECRET, "--join", good);
+        try (Store store = connect(good + "," + bad)) {
+            store.admin().init(1, 16, 1L << 30, Duration.ofMinutes(1));
+            store.admin().awaitHealthy();
+            BackupTest.fill(store, 1);
+            // The director is drawn at random.
+            for (int round = 0; round < 6; round++) {
+                Backups.Progress end = store.admin().backups().save(URL + "-" + round);
+                assertThat(store.admin().backups().check(URL + "-" + round).keys()).isEqualTo(500);
+                assertThat(end.warnings()).singleElement().asString().contains(bad, "403");
+            }
+        }
+    }
+
     /** A cluster of one node. */
     private Store node(String secret) throws IOException {
+        Store store = connect(startNode(secret));
+        store.admin().init(1, 1, 1L << 30, Duration.ofMinutes(1));
+        return store;
+    }
+
+    private static Store connect(String addresses) {
+        return Store.builder().addresses(addresses).timeout(Duration.ofMinutes(2)).connect();
+    }
+
+    /** Returns its address. */
+    private String startNode(String secret, String... options) throws IOException {
         String name = "node" + nodes;
         String address = "127.0.0.1:" + (ports.first() + 8 + nodes++);
         ProcessBuilder node = new Cli(folder, address)
@@ -148,13 +177,9 @@ class S3BackupTest {
         node.environment()
                 .putAll(Map.of(
                         "AWS_ACCESS_KEY_ID", KEY, "AWS_SECRET_ACCESS_KEY", secret, "AWS_ENDPOINT_URL", endpoint));
+        node.command().addAll(List.of(options));
         start(node, name + ".log");
-        Store store = Store.builder()
-                .addresses(address)
-                .timeout(Duration.ofMinutes(2))
-                .connect();
-        store.admin().init(1, 1, 1L << 30, Duration.ofMinutes(1));
-        return store;
+        return address;
     }
 
     private void start(ProcessBuilder process, String log) throws IOException {

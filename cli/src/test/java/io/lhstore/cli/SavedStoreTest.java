@@ -21,10 +21,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * What a released version wrote must stay readable. If this fails, teach the code the old format: never replace an
@@ -70,9 +70,10 @@ class SavedStoreTest {
         }
     }
 
-    @Test
-    void aSavedBackupOfFormat2BringsItsObserversAndWhatWasPending() throws IOException {
-        extract(Path.of("src/test/saved-backups/format-2.zip"), "backup");
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aSavedBackupBringsItsObserversAndWhatWasPending(int format) throws IOException {
+        extract(Path.of("src/test/saved-backups/format-" + format + ".zip"), "backup");
         try (LocalCluster cluster = LocalCluster.at(folder.resolve("cluster"))
                         .up(LocalCluster.Options.forTests().nodes(1).replicas(1));
                 Store store = cluster.builder().connect()) {

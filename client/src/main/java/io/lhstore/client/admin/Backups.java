@@ -25,10 +25,11 @@ public final class Backups {
      * @param timestamp the backup's
      * @param bytes of keys and values, as they are stored
      * @param checking a restore is reading every file, and has loaded nothing yet
-     * @param gaps what the backup lacks; known only at the end
+     * @param gaps what the backup lacks; known only at the end. It is whole only if this is empty.
+     * @param warnings the nodes whose share others had to do, each with the reason; known only at the end
      */
     public record Progress(
-            long timestamp, long keys, long bytes, int partsDone, int parts, boolean checking, List<Gap> gaps) {}
+            long timestamp, long keys, long bytes, int partsDone, int parts, boolean checking, List<Gap> gaps, List<String> warnings) {}
 
     /** Where the work is directed from. */
     public interface Director {
@@ -79,7 +80,7 @@ public final class Backups {
         return run(url, options.toBuilder().setBackup(Errand.Backup.newBuilder().setTimestamp(timestamp)));
     }
 
-    /** Reads every byte of the backup, and throws unless it is whole. */
+    /** Reads every byte of the backup, and throws if it is damaged or unfinished. The result has its gaps. */
     public Progress check(String url) {
         return run(
                 url, options.toBuilder().setRestore(Errand.Restore.newBuilder().setOnlyCheck(true)));
@@ -125,6 +126,6 @@ public final class Backups {
                 state.getPartsDone(),
                 state.getParts(),
                 state.getChecking(),
-                state.getGapsList().stream().map(Gap::decode).toList());
+                state.getGapsList().stream().map(Gap::decode).toList(), List.copyOf(state.getWarningsList()));
     }
 }

@@ -13,7 +13,12 @@ import io.lhstore.protocol.wire.ErrandState;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -84,12 +89,14 @@ public final class Copying {
         for (long waited = 0; ; ) {
             ErrandState state;
             try {
-                state = Driver.join(cluster.ask(address, request, SILENCE_MILLIS))
+                state = Driver.join(cluster.ask(address, request, Math.min(SILENCE_MILLIS, driver.timeoutMillis())))
                         .getErrand();
             } catch (UnavailableException e) {
                 throw new SilentNodeException(e);
             }
-            if (!state.getTrouble().isEmpty()) {
+            if (state.getUnfit()) {
+                throw new UnfitNodeException(state.getTrouble());
+            } else if (!state.getTrouble().isEmpty()) {
                 throw new UnavailableException(state.getTrouble());
             }
             progress.accept(state);
@@ -111,23 +118,34 @@ public final class Copying {
                 .toList();
     }
 
-    /** Has any node direct the errand. If that one falls silent, another goes on from what is done. */
+    /** Has any node direct the errand. If that one falls silent or is unfit, another goes on from what is done. */
     ErrandState direct(Errand errand, Consumer<ErrandState> progress) {
+        Errand timed = errand.hasBackup()
+                ? errand.toBuilder().setTimeoutMillis(driver.timeoutMillis()).build()
+                : errand;
+        Map<String, String> unfit = new TreeMap<>();
         String silence = "no storage node is up";
         for (int takeOvers = 0; takeOvers < MOST_TAKE_OVERS; takeOvers++) {
-            List<String> nodes = workers(upgradedLayout());
+            List<String> nodes = new ArrayList<>(workers(upgradedLayout()));
+            nodes.removeAll(unfit.keySet());
             if (nodes.isEmpty()) {
                 break;
             }
+            String node = nodes.get(Math.floorMod(errand.getId() + takeOvers, nodes.size()));
             try {
-                ErrandState end =
-                        run(nodes.get(Math.floorMod(errand.getId() + takeOvers, nodes.size())), errand, progress);
+                ErrandState end = run(node, timed, progress);
                 new Restores(cluster).noteReported(end);
-                return end;
+                Set<String> warnings = new TreeSet<>(end.getWarningsList());
+                warnings.addAll(unfit.values());
+                return end.toBuilder().clearWarnings().addAllWarnings(warnings).build();
             } catch (SilentNodeException e) {
                 silence = String.valueOf(e.getMessage());
+            } catch (UnfitNodeException e) {
+                unfit.put(node, String.valueOf(e.getMessage()));
             }
         }
-        throw new UnavailableException(silence);
+        throw unfit.isEmpty()
+                ? new UnavailableException(silence)
+                : new RefusedException(unfit.values().iterator().next());
     }
 }
