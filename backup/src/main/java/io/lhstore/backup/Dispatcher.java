@@ -3,9 +3,9 @@ package io.lhstore.backup;
 import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.RefusedException;
-import io.lhstore.client.admin.UnfitNodeException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Copying.SilentNodeException;
+import io.lhstore.client.admin.UnfitNodeException;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.ErrandState;
 import java.io.IOException;
@@ -19,9 +19,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -149,11 +149,13 @@ final class Dispatcher {
                         .setUrl(job.getUrl())
                         .setSkipUnavailable(job.getSkipUnavailable())
                         // Two tries share the timeout. What may be skipped gets only one.
-                        .setTimeoutMillis(Math.ceilDiv(job.getTimeoutMillis(), alone || job.getSkipUnavailable() ? 1 : 2))
+                        .setTimeoutMillis(
+                                Math.ceilDiv(job.getTimeoutMillis(), alone || job.getSkipUnavailable() ? 1 : 2))
                         .build();
                 ErrandState end = crew.run(worker, errand, attempt);
                 attempt.accept(end);
-                if (end.getFile().isEmpty() && (errand.hasSave() || tally.state().getChecking())) {
+                if (end.getFile().isEmpty()
+                        && (errand.hasSave() || tally.state().getChecking())) {
                     throw new UnfitNodeException(worker + ": its release is too old for this backup");
                 }
                 results.put(

@@ -13,9 +13,11 @@ import io.lhstore.protocol.wire.RestorePlan;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -32,17 +34,19 @@ public final class NodeErrands {
     private record Try(long round, int number, RestorePlan plan) {}
 
     private final String address;
-    private final Supplier<Store> connect;
+    private final Supplier<Store.Builder> client;
     private final ThreadFactory threads;
     private final Map<Long, Running> errands = new HashMap<>();
     private final Map<Try, Thread> carriers = new HashMap<>();
     private final Crew crew = new Nodes();
-    private @Nullable Store store;
 
-    /** @param connect opens a client of this node's cluster */
-    public NodeErrands(String address, Supplier<Store> connect, ThreadFactory threads) {
+    /** By their timeout in milliseconds. That of 0 has the default one, and stays open. */
+    private final Map<Long, Store> stores = new ConcurrentHashMap<>();
+
+    /** @param client describes a client of this node's cluster */
+    public NodeErrands(String address, Supplier<Store.Builder> client, ThreadFactory threads) {
         this.address = address;
-        this.connect = connect;
+        this.client = client;
         this.threads = threads;
     }
 
@@ -93,6 +97,13 @@ public final class NodeErrands {
             }
             return abandoned;
         });
+        stores.forEach((millis, store) -> {
+            if (millis != 0
+                    && errands.values().stream().noneMatch(other -> other.errand.getTimeoutMillis() == millis)) {
+                stores.remove(millis);
+                threads.newThread(store::close).start();
+            }
+        });
     }
 
     private static boolean isPart(Errand errand) {
@@ -100,12 +111,13 @@ public final class NodeErrands {
     }
 
     private Store store() {
-        synchronized (connect) {
-            if (store == null) {
-                store = connect.get();
-            }
-            return store;
-        }
+        return store(0);
+    }
+
+    private Store store(long timeoutMillis) {
+        return stores.computeIfAbsent(
+                timeoutMillis,
+                millis -> (millis == 0 ? client.get() : client.get().timeout(Duration.ofMillis(millis))).connect());
     }
 
     private final class Running implements Runnable {
@@ -122,7 +134,7 @@ public final class NodeErrands {
         public void run() {
             try {
                 end = Response.newBuilder()
-                        .setErrand(Errands.run(errand, store(), crew, tally))
+                        .setErrand(Errands.run(errand, store(errand.getTimeoutMillis()), crew, tally))
                         .build();
             } catch (NoSuchFileException e) {
                 end = refusal(

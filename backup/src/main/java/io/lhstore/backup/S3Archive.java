@@ -142,7 +142,8 @@ final class S3Archive implements Archive {
                         throw new IOException(url + ": " + e.getMessage());
                     }
                     LockSupport.parkNanos(Math.min(waited, Duration.ofSeconds(1).toNanos()));
-                    body = ask(s3 -> s3.getObject(get -> get.bucket(bucket).key(key).range("bytes=" + offset + "-")));
+                    body = ask(s3 ->
+                            s3.getObject(get -> get.bucket(bucket).key(key).range("bytes=" + offset + "-")));
                 }
             }
         }
@@ -244,7 +245,8 @@ final class S3Archive implements Archive {
                                     .contentMD5(md5(buffer, size))
                                     .overrideConfiguration(options -> options.apiCallAttemptTimeout(
                                                     connection.timeout().multipliedBy(longer))
-                                            .apiCallTimeout(connection.patience().multipliedBy(longer))),
+                                            .apiCallTimeout(
+                                                    connection.patience().multipliedBy(longer))),
                             body()))
                     .eTag();
             pieces.add(CompletedPart.builder().partNumber(number).eTag(tag).build());

@@ -86,8 +86,8 @@ final class S3Connection {
 
     /** Only the time ends a call, not a count. 409 means that two claims met. */
     private static RetryStrategy retries() {
-        return AwsRetryStrategy.configure(
-                        DefaultRetryStrategy.standardStrategyBuilder().retryOnException(failure -> {
+        return AwsRetryStrategy.configure(DefaultRetryStrategy.standardStrategyBuilder()
+                        .retryOnException(failure -> {
                             LAST_FAILURE.set(failure);
                             return failure instanceof S3Exception answer && answer.statusCode() == 409;
                         }))
@@ -115,10 +115,11 @@ final class S3Connection {
             throw new PlaceRefusedException(String.valueOf(e.getMessage()));
         } catch (ApiCallTimeoutException e) {
             Throwable last = LAST_FAILURE.get();
-            throw new IOException(
-                    "%s: gave up after %d s: %s".formatted(url, patience.toSeconds(), describe(last == null ? e : last)));
+            throw new IOException("%s: gave up after %d s: %s"
+                    .formatted(url, patience.toSeconds(), describe(last == null ? e : last)));
         } catch (SdkException e) {
-            if (e instanceof S3Exception answer && Set.of(301, 400, 401, 403, 404).contains(answer.statusCode())) {
+            if (e instanceof S3Exception answer
+                    && Set.of(301, 400, 401, 403, 404).contains(answer.statusCode())) {
                 throw new PlaceRefusedException(
                         url + ": " + describe(e) + ": check the bucket, and the node's keys and region");
             }

@@ -83,7 +83,8 @@ final class FakeS3 implements AutoCloseable {
 
     private void put(HttpExchange x, String name, String query, byte[] body) throws IOException {
         if (!header(x, "Content-MD5")
-                .equals(Base64.getEncoder().encodeToString(Contents.digest("MD5").digest(body)))) {
+                .equals(Base64.getEncoder()
+                        .encodeToString(Contents.digest("MD5").digest(body)))) {
             error(x, 400, "InvalidRequest");
         } else if (query.contains("partNumber")) {
             pieces.put(Integer.parseInt(query.replaceFirst(".*partNumber=(\\d+).*", "$1")), body);

@@ -55,8 +55,7 @@ abstract class CopyCommand implements Callable<Integer> {
             Backups.Progress end = run(store, backups, url);
             System.err.println(copied.end(outcome(end.gaps().isEmpty()), end) + ", as of timestamp " + end.timestamp());
             ScanOptions.report(end.gaps());
-            end.warnings()
-                    .forEach(warning -> System.err.println("warning: " + warning.replaceAll("\\p{Cc}", "?")));
+            end.warnings().forEach(warning -> System.err.println("warning: " + warning.replaceAll("\\p{Cc}", "?")));
             return Exit.DONE;
         } catch (UnavailableException | UncheckedIOException e) {
             throw begun ? new UnfinishedException(howToFinish(), e) : e;

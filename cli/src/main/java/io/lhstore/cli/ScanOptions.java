@@ -24,7 +24,10 @@ final class ScanOptions {
     @Option(names = "--column-prefix", paramLabel = "P", description = "Only columns that start so.")
     String columnPrefix = "";
 
-    @Option(names = "--after-row", paramLabel = "ROW", description = "Go on after the key that a scan gave last, written as scan prints it.")
+    @Option(
+            names = "--after-row",
+            paramLabel = "ROW",
+            description = "Go on after the key that a scan gave last, written as scan prints it.")
     @Nullable
     String afterRow;
 
@@ -51,7 +54,8 @@ final class ScanOptions {
                 .rowPrefix(rowPrefix)
                 .columnPrefix(columnPrefix);
         if (afterRow != null) {
-            scan = scan.after(Key.of(Escapes.unescape(afterRow), Escapes.unescape(afterColumn == null ? "" : afterColumn)));
+            scan = scan.after(
+                    Key.of(Escapes.unescape(afterRow), Escapes.unescape(afterColumn == null ? "" : afterColumn)));
         }
         return skipUnavailable ? scan.skipUnavailable(gaps) : scan;
     }

@@ -14,6 +14,7 @@ import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.Store;
+import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Backups;
 import io.lhstore.client.admin.Holds;
 import io.lhstore.protocol.Keys;
@@ -157,6 +158,23 @@ class BackupTest {
     }
 
     @Test
+    void aNodeThatIsToldToStopDoesNotEndABackup() {
+        try (LocalCluster cluster = cluster("first", 3, 200);
+                Store store = cluster.builder().connect()) {
+            fill(store, 10);
+            Backups.Progress end = store.admin()
+                    .backups()
+                    .reporting(progress -> {
+                        if (isUnderWay(progress)) {
+                            cluster.running(2).ifPresent(ProcessHandle::destroy);
+                        }
+                    })
+                    .save("file://" + folder.resolve("backup"));
+            assertThat(end.keys()).isEqualTo(5000);
+        }
+    }
+
+    @Test
     void whatHasNoQuorumIsLeftOutAndListed() {
         String url = "file://" + folder.resolve("backup");
         try (LocalCluster cluster = LocalCluster.at(folder.resolve("first"))
@@ -185,12 +203,20 @@ class BackupTest {
             lost.forEach(range -> expected.add(new Gap(range.first(), range.last(), null)));
             assertThat(gaps.list()).isEqualTo(expected.list());
             Cli cli = new Cli(folder, cluster.addresses());
+            try (Store hasty = cluster.builder().timeout(Duration.ofSeconds(3)).connect()) {
+                long began = System.nanoTime();
+                assertThatThrownBy(() -> hasty.admin().backups().save(url + "-hasty"))
+                        .isInstanceOf(UnavailableException.class);
+                assertThat(Duration.ofNanos(System.nanoTime() - began)).isLessThan(Duration.ofSeconds(20));
+            }
             Cli.Result backup = cli.run("backup", "backup", "--skip-unavailable", "--timeout", "3s");
             backup.ok();
             for (Cli.Result result : List.of(backup, cli.run("restore", "backup", "--check"))) {
                 result.ok();
                 assertThat(result.err())
-                        .contains("the backup is partial", "left out: " + expected.list().getFirst())
+                        .contains(
+                                "the backup is partial",
+                                "left out: " + expected.list().getFirst())
                         .doesNotContain("whole");
             }
 

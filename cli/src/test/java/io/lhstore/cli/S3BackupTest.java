@@ -141,7 +141,8 @@ class S3BackupTest {
             // The director is drawn at random.
             for (int round = 0; round < 6; round++) {
                 Backups.Progress end = store.admin().backups().save(URL + "-" + round);
-                assertThat(store.admin().backups().check(URL + "-" + round).keys()).isEqualTo(500);
+                assertThat(store.admin().backups().check(URL + "-" + round).keys())
+                        .isEqualTo(500);
                 assertThat(end.warnings()).singleElement().asString().contains(bad, "403");
             }
         }
@@ -155,7 +156,10 @@ class S3BackupTest {
     }
 
     private static Store connect(String addresses) {
-        return Store.builder().addresses(addresses).timeout(Duration.ofMinutes(2)).connect();
+        return Store.builder()
+                .addresses(addresses)
+                .timeout(Duration.ofMinutes(2))
+                .connect();
     }
 
     /** Returns its address. */

@@ -147,9 +147,7 @@ final class NodeServer {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> handOver(node), "lhstore-leave"));
 
         NodeErrands errands = new NodeErrands(
-                config.self().getAddress(),
-                () -> client().connect(),
-                ThreadPriority.BACKGROUND.threads("lhstore-errand"));
+                config.self().getAddress(), this::client, ThreadPriority.BACKGROUND.threads("lhstore-errand"));
         loop.scheduleWithFixedDelay(errands::sweep, 1, 1, TimeUnit.SECONDS);
         ProcessSurroundings surroundings =
                 new ProcessSurroundings(process, errands, config.network().tls());

@@ -29,7 +29,14 @@ public final class Backups {
      * @param warnings the nodes whose share others had to do, each with the reason; known only at the end
      */
     public record Progress(
-            long timestamp, long keys, long bytes, int partsDone, int parts, boolean checking, List<Gap> gaps, List<String> warnings) {}
+            long timestamp,
+            long keys,
+            long bytes,
+            int partsDone,
+            int parts,
+            boolean checking,
+            List<Gap> gaps,
+            List<String> warnings) {}
 
     /** Where the work is directed from. */
     public interface Director {
@@ -126,6 +133,7 @@ public final class Backups {
                 state.getPartsDone(),
                 state.getParts(),
                 state.getChecking(),
-                state.getGapsList().stream().map(Gap::decode).toList(), List.copyOf(state.getWarningsList()));
+                state.getGapsList().stream().map(Gap::decode).toList(),
+                List.copyOf(state.getWarningsList()));
     }
 }
