@@ -1,0 +1,129 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.simulator.world.Disk;
+import io.lhstore.simulator.world.Hardware;
+import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Wires;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Two processes run as one node. The address leads to the newer, unless a test says otherwise. */
+class TwinFaultsTest extends Script {
+    /** How the replica that never hears the newer process comes by its marker. */
+    enum Witness {
+        FROM_THE_LOG,
+        AND_RESTARTS,
+        FROM_A_SNAPSHOT
+    }
+
+    private boolean twinned;
+
+    @Override
+    @AfterEach
+    void everyPromiseHolds() {
+        if (!twinned) {
+            awaitRest();
+        }
+        assertThat(history.finish()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theOlderFormsNoQuorumWithAReplicaThatNeverHeardTheNewer(Witness how) {
+        controlNodes = 3;
+        start(3, 1);
+        put("k/", "old");
+        Host leader = leader(0);
+        Host older = followers(0).get(0);
+        Host witness = followers(0).get(1);
+        isolate(older.port());
+        Host newer = twinOf(older);
+        cut(newer, witness);
+        if (how == Witness.FROM_A_SNAPSHOT) {
+            // The marker commits with the witness, which then loses its disk.
+            eventually("the newer is proven", () -> isProven(newer));
+            restartEmpty(witness);
+        }
+        eventually("the newer is proven", () -> isProven(newer));
+        if (how == Witness.AND_RESTARTS) {
+            seconds(1);
+            witness.crash();
+            witness.start();
+        }
+        seconds(1);
+        eventually("the witness is proven", () -> isProven(witness));
+
+        // From here on the witness hears only the older, and reaches it at the shared address.
+        isolate(witness.port());
+        cluster.wires.tap((from, to, frame) -> {
+            if (from.equals(older.port()) && to.equals(witness.port())) {
+                world.after(200, () -> cluster.wires.inject(from, to, frame));
+            } else if (from.equals(witness.port()) && (to.equals(newer.port()) || to.equals(older.port()))) {
+                world.after(200, () -> cluster.wires.inject(from, older.port(), frame));
+            }
+            return frame;
+        });
+        put("k/", "new");
+        assertThat(isProven(leader)).isTrue();
+        for (int i = 0; i < 30; i++) {
+            world.run(SECOND / 10);
+            assertThat(witness.inspect().getLeadsList()).isEmpty();
+            assertThat(older.isUp() ? older.inspect().getLeadsList() : List.of()).isEmpty();
+        }
+    }
+
+    @Test
+    void theOlderStopsAndTheNewerGoesOn() {
+        start(3, 1);
+        put("k/", "old");
+        Host older = cluster.host(3);
+        Host newer = twinOf(older);
+        seconds(5);
+        assertThat(older.isDestroyed()).isTrue();
+        eventually("the newer is proven", () -> isProven(newer));
+    }
+
+    @Test
+    void aClockThatWasSetBackCostsOnlyAnotherStart() {
+        start(3, 1);
+        put("k/", "kept");
+        Host host = cluster.host(3);
+        host.crash();
+        host.clock().shiftWall(-3_600_000);
+        host.replaceDisk(Disk.empty());
+        host.start();
+        awaitRest();
+        assertThat(world.counts()).containsEntry("starts with too low a number", 1L);
+
+        host.crash();
+        host.start();
+        awaitRest();
+        assertThat(world.counts()).containsEntry("starts with too low a number", 1L);
+    }
+
+    /** On an empty disk. */
+    private Host twinOf(Host older) {
+        twinned = true;
+        return cluster.twin(older);
+    }
+
+    private void cut(Host one, Host other) {
+        cluster.wires.cut(List.of(one.port()), List.of(other.port()), false);
+        cluster.wires.cut(List.of(other.port()), List.of(one.port()), false);
+    }
+
+    private static boolean isProven(Host host) {
+        return replica(host, 0).filter(replica -> replica.getProven()).isPresent();
+    }
+}
