@@ -3,16 +3,9 @@ package io.lhstore.simulator;
 import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lhstore.core.settings.Setting;
-import io.lhstore.protocol.wire.Frame;
-import io.lhstore.protocol.wire.Response;
-import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.simulator.world.Disk;
-import io.lhstore.simulator.world.Hardware;
 import io.lhstore.simulator.world.Host;
-import io.lhstore.simulator.world.Wires;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,7 +72,8 @@ class TwinFaultsTest extends Script {
         for (int i = 0; i < 30; i++) {
             world.run(SECOND / 10);
             assertThat(witness.inspect().getLeadsList()).isEmpty();
-            assertThat(older.isUp() ? older.inspect().getLeadsList() : List.of()).isEmpty();
+            assertThat(older.isUp() ? older.inspect().getLeadsList() : List.of())
+                    .isEmpty();
         }
     }
 

@@ -32,7 +32,7 @@ final class Commit {
     /** Every lock names the primary, and nodes have room for only so much beyond a transaction's own bytes. */
     private static final int PRIMARY_COPIES_BYTES = 4 << 20;
 
-    private static final long STAND_IN_PREFIX = 0xFF6C_6870_7269_6DFFL;
+    static final long STAND_IN_PREFIX = 0xFF6C_6870_7269_6DFFL;
 
     /** Locks that clean-up does not reach in this time are left to those who find them. */
     private static final int CLEAN_UP_MILLIS = 3000;
