@@ -55,17 +55,13 @@ public record MemoryBudget(long bytes) {
     /** The defaults, lowered to what the heap can hold. */
     Settings settings() {
         Settings settings = Settings.DEFAULTS;
-        settings = atMost(settings, Setting.TAIL_BYTES, heapBytes() / 8);
-        settings = atMost(settings, Setting.TAIL_DISK_BYTES, heapBytes() * 32);
-        settings = atMost(settings, Setting.NOTIFICATION_BYTES, heapBytes() / 24);
-        settings = atMost(settings, Setting.BACKLOG_BYTES, heapBytes() / 12);
-        settings = atMost(settings, Setting.LOCK_BYTES, Math.max(72 * MIB, heapBytes() / 4));
-        settings = atMost(settings, Setting.CHECKPOINT_BYTES, heapBytes() / 2);
-        return atMost(settings, Setting.REQUEST_LIMIT, heapBytes() / (16 << 10));
-    }
-
-    private static Settings atMost(Settings settings, Setting setting, long limit) {
-        return settings.with(setting, Math.min(settings.get(setting), limit));
+        settings = settings.atMost(Setting.TAIL_BYTES, heapBytes() / 8);
+        settings = settings.atMost(Setting.TAIL_DISK_BYTES, heapBytes() * 32);
+        settings = settings.atMost(Setting.NOTIFICATION_BYTES, heapBytes() / 24);
+        settings = settings.atMost(Setting.BACKLOG_BYTES, heapBytes() / 12);
+        settings = settings.atMost(Setting.LOCK_BYTES, Math.max(72 * MIB, heapBytes() / 4));
+        settings = settings.atMost(Setting.CHECKPOINT_BYTES, heapBytes() / 2);
+        return settings.atMost(Setting.REQUEST_LIMIT, heapBytes() / (16 << 10));
     }
 
     List<String> heapOptions() {

@@ -179,7 +179,7 @@ public final class NodeCommand implements Callable<Integer> {
         List<String> seeds = join == null
                 ? List.of()
                 : Address.parseList(join).stream().map(Address::toString).toList();
-        return new NodeConfig(data, self, seeds, settings(budget), budget, network, tlsFolder);
+        return new NodeConfig(data, self, seeds, settings(budget, DiskBudget.of(data)), budget, network, tlsFolder);
     }
 
     private NetworkConfig network(MemoryBudget budget) {
@@ -209,8 +209,8 @@ public final class NodeCommand implements Callable<Integer> {
         return new NetworkConfig(local, known, tls, maxConnections, budget.networkBytes());
     }
 
-    private Settings settings(MemoryBudget budget) {
-        Settings result = changed(budget.settings(), settings);
+    private Settings settings(MemoryBudget memory, DiskBudget disk) {
+        Settings result = changed(disk.lowered(memory.settings()), settings);
         return trustDisk ? result.with(Setting.TRUST_DISK, 1) : result;
     }
 

@@ -95,7 +95,7 @@ final class RocksRows implements Rows, AutoCloseable {
         collector = new Collector(database, writer, reader, sample, dead);
         census = new Census(values, sample);
         cleaner = new ValueCleaner(database, values, reader, writer, sample, census, disk);
-        compactor = new Compactor(database, writer, dead);
+        compactor = new Compactor(database, writer::drain, dead);
     }
 
     static void create(Path folder, long memoryBytes, Disk disk) throws IOException {

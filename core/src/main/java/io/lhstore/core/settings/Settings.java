@@ -18,6 +18,10 @@ public final class Settings {
         return new Settings(copy);
     }
 
+    public Settings atMost(Setting setting, long limit) {
+        return with(setting, Math.min(get(setting), limit));
+    }
+
     public long get(Setting setting) {
         Long value = changed.get(setting);
         return value == null ? setting.defaultValue : value;

@@ -4,7 +4,6 @@ import io.lhstore.protocol.Range;
 import io.lhstore.storage.os.ThreadPriority;
 import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rows.DeadRanges;
-import io.lhstore.storage.rows.RowWriter;
 import io.lhstore.storage.rows.Staging;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -32,9 +31,11 @@ public final class Compactor implements AutoCloseable {
     private static final Duration LONGEST_REST = Duration.ofSeconds(30);
 
     private final Database database;
-    private final RowWriter writer;
+    private final Runnable drain;
     private final DeadRanges dead;
     private final CompactRangeOptions options = new CompactRangeOptions()
+            // The flag exists only once it has been set, and a compaction that began without it can't be canceled.
+            .setCanceled(false)
             .setExclusiveManualCompaction(false)
             .setAllowWriteStall(true)
             .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
@@ -44,9 +45,9 @@ public final class Compactor implements AutoCloseable {
     /** Gives the time at which the next round may begin. */
     private CompletableFuture<Long> round = CompletableFuture.completedFuture(System.nanoTime());
 
-    public Compactor(Database database, RowWriter writer, DeadRanges dead) {
+    public Compactor(Database database, Runnable drain, DeadRanges dead) {
         this.database = database;
-        this.writer = writer;
+        this.drain = drain;
         this.dead = dead;
     }
 
@@ -54,7 +55,7 @@ public final class Compactor implements AutoCloseable {
         if (round.isDone() && Staging.join(round) - System.nanoTime() <= 0) {
             List<Range> due = dead.takeBelow(floor);
             if (!due.isEmpty()) {
-                writer.drain();
+                drain.run();
                 round = CompletableFuture.supplyAsync(() -> compact(due, floor), thread);
             }
         }
@@ -88,7 +89,7 @@ public final class Compactor implements AutoCloseable {
             if (last != null
                     && (last.overlaps(range)
                             || database.tableBytesIn(new Range(last.last(), range.first()))
-                                    < TABLES_BETWEEN * database.tuning.tableBytes)) {
+                                    < TABLES_BETWEEN * database.jobSizes.tableBytes())) {
                 joined.removeLast();
                 joined.add(new Range(last.first(), last.contains(range.last()) ? last.last() : range.last()));
             } else {

@@ -181,7 +181,7 @@ public final class ValueCleaner {
     private long excessBytes() {
         long live = sample.largeBytesAtMost();
         long garbage = garbageBytes();
-        long compaction = Math.min(sample.tableBytes(), database.tuning.firstLevelBytes);
+        long compaction = Math.min(sample.tableBytes(), database.jobSizes.firstLevelBytes());
         long room = (disk.spareBytes() - compaction + retiredBytes() + garbage) / 2;
         // Cleaning sooner than the floor lets go would free nothing, and a survey has to pass all that history.
         long most = live + Math.min(live, SMALL_STORE_BYTES) + intake.bytesAboveFloor();

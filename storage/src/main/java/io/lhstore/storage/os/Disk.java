@@ -75,6 +75,10 @@ public class Disk {
         }
     }
 
+    public long totalBytes() throws IOException {
+        return store.getTotalSpace();
+    }
+
     /** What is free beyond the reserve, below which the node refuses new writes. It may be negative. */
     public long spareBytes() {
         return freeBytes() - reserveBytes;

@@ -18,6 +18,8 @@ final class CompactionRate implements AutoCloseable {
     /** The compactions that are due should be done within this time. */
     private static final int SECONDS_FOR_PENDING = 30;
 
+    private static final int FREE_PER_PENDING = 8;
+
     /** Room for the flushes, which must keep up with the drains. */
     private static final int TIMES_THE_INTAKE = 2;
 
@@ -36,7 +38,7 @@ final class CompactionRate implements AutoCloseable {
     synchronized void tookIn(long bytes) {
         long now = System.nanoTime();
         // A drain that somebody asked for may come right after another.
-        double rate = bytes * 1e9 / Math.max(now - lastNanos, 1e9 / 4);
+        double rate = (double) bytes * 1e9 / Math.max((double) (now - lastNanos), 1e9 / 4);
         lastNanos = now;
         intake = Math.max(rate, (intake + rate) / 2);
     }
@@ -46,11 +48,12 @@ final class CompactionRate implements AutoCloseable {
         this.reclaiming = reclaiming;
     }
 
-    /** The limit gives way as compactions fall behind. */
-    synchronized void adjust(long pendingBytes, long level0Tables) {
+    /** The limit gives way as compactions fall behind, and sooner on a disk with little room for what they owe. */
+    synchronized void adjust(long pendingBytes, long level0Tables, long freeBytes) {
+        double haste = Math.clamp((double) FREE_PER_PENDING * pendingBytes / (freeBytes + 1), 1, SECONDS_FOR_PENDING);
         double allowed = Math.max(
-                reclaiming ? RECLAIM_BYTES_PER_SECOND : MIN_BYTES_PER_SECOND,
-                TIMES_THE_INTAKE * intake + (double) pendingBytes / SECONDS_FOR_PENDING);
+                (double) (reclaiming ? RECLAIM_BYTES_PER_SECOND : MIN_BYTES_PER_SECOND),
+                TIMES_THE_INTAKE * intake + haste * pendingBytes / SECONDS_FOR_PENDING);
         double behind = (double) Math.max(0, level0Tables - toleratedTables) / (TOO_MANY_TABLES - toleratedTables);
         limiter.setBytesPerSecond((long) (allowed * (1 + behind * (SPEED_UP_BY_THEN - 1))));
     }

@@ -21,7 +21,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.StampedLock;
+import java.util.stream.IntStream;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
@@ -49,8 +51,14 @@ public final class Database {
     private static final Logger LOG = LoggerFactory.getLogger(Database.class);
     private static final long PACE_MILLIS = 200;
 
+    private static final long MAX_PIECE_BYTES = 1 << 30;
+
+    /** RocksDB tries a compaction that did not fit again after this time. */
+    private static final Duration RETRY = Duration.ofSeconds(1);
+
     public final RocksDB rocks;
     public final Tuning tuning;
+    public final JobSizes jobSizes;
 
     /** See {@code Stored}. */
     public final ColumnFamilyHandle versions;
@@ -68,6 +76,10 @@ public final class Database {
     private final StampedLock guard = new StampedLock();
     private final ScheduledExecutorService pacer =
             Executors.newSingleThreadScheduledExecutor(ThreadPriority.ORDINARY.threads("rows-pace"));
+    private final ScheduledExecutorService rescuer =
+            Executors.newSingleThreadScheduledExecutor(ThreadPriority.BACKGROUND.threads("rows-piecewise"));
+    private final LongAdder piecewiseSteps = new LongAdder();
+    private long backgroundErrors;
 
     /** When each flush in progress began. */
     private final Queue<Long> flushNanos = new ConcurrentLinkedQueue<>();
@@ -83,7 +95,7 @@ public final class Database {
             throw new DamagedException(folder.resolve("CURRENT") + " is missing", null);
         }
         try {
-            tuning = new Tuning(memoryBytes, create ? 0 : Disk.bytesIn(folder));
+            tuning = new Tuning(memoryBytes, disk.totalBytes(), create ? 0 : Disk.bytesIn(folder));
         } catch (RocksDBException e) {
             throw new IOException(explain(e), e);
         }
@@ -109,13 +121,16 @@ public final class Database {
         state = families.get(2);
         unlogged = new WriteOptions().setDisableWAL(true);
         blockSizes = new BlockSizes(rocks, List.of(versions, notes));
+        jobSizes = new JobSizes(rocks, versions, List.of(notes, state), tuning.stageBytes);
         try {
             run(() -> {
                 whenThereIsRoom(blockSizes::review);
+                whenThereIsRoom(() -> jobSizes.fit(disk.freeBytes()));
                 pace();
                 whenThereIsRoom(() -> rocks.enableAutoCompaction(families));
             });
             pacer.scheduleWithFixedDelay(() -> ifOpen(this::pace), PACE_MILLIS, PACE_MILLIS, TimeUnit.MILLISECONDS);
+            rescuer.scheduleWithFixedDelay(this::makeCompactionsFit, PACE_MILLIS, PACE_MILLIS, TimeUnit.MILLISECONDS);
         } catch (RuntimeException e) {
             close(() -> {});
             throw e;
@@ -172,11 +187,35 @@ public final class Database {
     /** It has a thread of its own, since every other may be waiting for a compaction that this would let go on. */
     private void pace() {
         try {
-            tuning.limitCompactionsTo(disk.freeBytes());
-            tuning.compactionRate.adjust(pendingBytes(), level0Tables());
+            long free = disk.freeBytes();
+            tuning.limitCompactionsTo(free);
+            tuning.compactionRate.adjust(pendingBytes(), level0Tables(), free);
         } catch (RocksDBException | UncheckedIOException e) {
             LOG.debug("Compactions keep their pace", e);
         }
+    }
+
+    /** RocksDB counts each compaction that it refused for lack of room as an error. */
+    private void makeCompactionsFit() {
+        try {
+            jobSizes.fit(disk.freeBytes());
+            long errors = rocks.getLongProperty("rocksdb.background-errors");
+            boolean goesOn = errors > backgroundErrors;
+            backgroundErrors = errors;
+            for (long end = System.nanoTime() + RETRY.toNanos(); goesOn && end - System.nanoTime() > 0; ) {
+                goesOn = compactPiece(versions) | compactPiece(notes) | compactPiece(state);
+            }
+        } catch (RocksDBException | UncheckedIOException e) {
+            // As when RocksDB has taken the same tables. A failure that matters also fails writes.
+            LOG.debug("A step of compaction is put off", e);
+        }
+    }
+
+    private boolean compactPiece(ColumnFamilyHandle family) throws RocksDBException {
+        long room = Math.min(tuning.roomForCompactions(disk.freeBytes()) * 3 / 4, MAX_PIECE_BYTES);
+        boolean stepped = new PiecewiseCompaction(rocks, family, room).step();
+        piecewiseSteps.add(stepped ? 1 : 0);
+        return stepped;
     }
 
     /** For how long the oldest flush in progress has run, or zero. */
@@ -239,10 +278,16 @@ public final class Database {
 
     public Map<String, Long> metrics() throws RocksDBException {
         Map<String, String> levels = rocks.getMapProperty(versions, "rocksdb.cfstats");
-        long flushed = writtenBytes(levels, "L0");
         Map<String, Long> metrics = new TreeMap<>();
-        metrics.put("rows_flush_written_bytes_total", flushed);
-        metrics.put("rows_compaction_written_bytes_total", writtenBytes(levels, "Sum") - flushed);
+        metrics.put("rows_flush_written_bytes_total", writtenBytes(levels, 0));
+        metrics.put(
+                "rows_compaction_written_bytes_total",
+                IntStream.range(1, Tuning.LEVELS)
+                        .mapToLong(level -> writtenBytes(levels, level))
+                        .sum());
+        metrics.put("rows_compaction_pieces_total", piecewiseSteps.sum());
+        metrics.put("rows_first_level_bytes", jobSizes.firstLevelBytes());
+        metrics.put("rows_compaction_bytes_per_second", tuning.compactionRate.limiter.getBytesPerSecond());
         metrics.put("rows_compaction_pending_bytes", pendingBytes());
         metrics.put("rows_level0_tables", level0Tables());
         metrics.put("rows_table_file_bytes", rocks.getAggregatedLongProperty("rocksdb.total-sst-files-size"));
@@ -251,9 +296,9 @@ public final class Database {
         return metrics;
     }
 
-    /** Level 0 gets the flushes, and now and then a merge of its own files. */
-    private static long writtenBytes(Map<String, String> levels, String level) {
-        return (long) (Double.parseDouble(levels.getOrDefault("compaction." + level + ".WriteGB", "0")) * (1 << 30));
+    /** Level 0 gets the flushes, and now and then a merge of its own files. The figures are rounded, so a difference of two can fall. */
+    private static long writtenBytes(Map<String, String> levels, int level) {
+        return (long) (Double.parseDouble(levels.getOrDefault("compaction.L" + level + ".WriteGB", "0")) * (1 << 30));
     }
 
     /** Waits for calls in progress, lets {@code release} free what depends on the database, and closes it. */
@@ -264,6 +309,8 @@ public final class Database {
                 closed = true;
                 pacer.shutdown();
                 release.run();
+                rocks.cancelAllBackgroundWork(false);
+                rescuer.close();
                 rocks.close();
                 unlogged.close();
                 tuning.close();

@@ -35,6 +35,8 @@ public final class Tuning implements AutoCloseable {
     /** Of the block cache. The kernel caches data blocks too, and they must not push indexes and filters out. */
     private static final double INDEX_SHARE = 0.85;
 
+    private static final int MIN_STAGE_BYTES = 1 << 20;
+
     /** A node with little memory gives its stages a larger share of it, up to this size. */
     private static final int SMALL_STAGE_BYTES = 48 << 20;
 
@@ -52,14 +54,13 @@ public final class Tuning implements AutoCloseable {
     /** Part of the disk format: a newer RocksDB must not write tables that the last release cannot read. */
     static final int TABLE_FORMAT = 7;
 
+    static final int LEVELS = 16;
+
     /** RocksDB merges once there are this many. More cost less to write, and more to look a key up in. */
-    private static final int LEVEL0_TABLES = 8;
+    static final int LEVEL0_TABLES = 8;
 
-    private static final int MIN_TABLE_BYTES = 8 << 20;
-    private static final int MAX_TABLE_BYTES = 64 << 20;
-
-    /** Bounds a compaction below level 0, and so its temporary space. */
-    private static final int TABLES_PER_COMPACTION = 16;
+    /** So that the default reserve, a sixteenth of a small disk, has room for four flushes. */
+    private static final int STAGES_OF_DISK = 64;
 
     private static final long OUT_OF_REACH_BYTES = 1L << 50;
 
@@ -72,11 +73,6 @@ public final class Tuning implements AutoCloseable {
     final Cache cache;
     final CompactionRate compactionRate;
     public final int stageBytes;
-    public final long tableBytes;
-
-    /** The most that the level below level 0 holds. Merging into it is the largest compaction. */
-    public final long firstLevelBytes;
-
     public final long newestCacheBytes;
     public final long keyFilterBytes;
     private final BloomFilter bloom = new BloomFilter(10);
@@ -84,10 +80,9 @@ public final class Tuning implements AutoCloseable {
     private final SstFileManager files;
 
     /** @param storedBytes the size of the tables so far, which decides whether filters over all keys can fit */
-    Tuning(long memoryBytes, long storedBytes) throws RocksDBException {
-        stageBytes = Math.clamp(memoryBytes / 18, (int) Math.min(memoryBytes / 12, SMALL_STAGE_BYTES), MAX_STAGE_BYTES);
-        tableBytes = Math.clamp(stageBytes, MIN_TABLE_BYTES, MAX_TABLE_BYTES);
-        firstLevelBytes = 2L * LEVEL0_TABLES * stageBytes;
+    Tuning(long memoryBytes, long diskBytes, long storedBytes) throws RocksDBException {
+        int stage = Math.clamp(memoryBytes / 18, (int) Math.min(memoryBytes / 12, SMALL_STAGE_BYTES), MAX_STAGE_BYTES);
+        stageBytes = Math.clamp(diskBytes / STAGES_OF_DISK, MIN_STAGE_BYTES, stage);
         compactionRate = new CompactionRate(LEVEL0_TABLES + 4);
         long rest = memoryBytes - (long) STAGES_OF_MEMORY * stageBytes;
         long filter = Math.clamp(rest / 32, Math.min(rest / 6, SMALL_KEY_FILTER_BYTES), MAX_KEY_FILTER_BYTES);
@@ -123,13 +118,12 @@ public final class Tuning implements AutoCloseable {
         versions = family(stageBytes / 2, """
                 comparator=leveldb.BytewiseComparator.u64ts
                 level0_file_num_compaction_trigger=%d
-                max_bytes_for_level_base=%d
                 max_bytes_for_level_multiplier=8
-                num_levels=16
+                num_levels=%d
                 max_sequential_skip_in_iterations=64
                 optimize_filters_for_hits=%b
-                """.formatted(LEVEL0_TABLES, firstLevelBytes, skipsLastFilters));
-        small = family(stageBytes / 4, "max_bytes_for_level_base=" + 2L * stageBytes);
+                """.formatted(LEVEL0_TABLES, LEVELS, skipsLastFilters));
+        small = family(stageBytes / 4, "");
     }
 
     /**
@@ -139,7 +133,12 @@ public final class Tuning implements AutoCloseable {
      */
     void limitCompactionsTo(long freeBytes) {
         files.setMaxAllowedSpaceUsage(files.getTotalSize() + freeBytes + OUT_OF_REACH_BYTES);
-        files.setCompactionBufferSize(OUT_OF_REACH_BYTES + 2L * stageBytes);
+        files.setCompactionBufferSize(OUT_OF_REACH_BYTES + freeBytes - roomForCompactions(freeBytes));
+    }
+
+    /** The rest is for flushes. Compactions always get a share, since they are what frees space. */
+    long roomForCompactions(long freeBytes) {
+        return Math.max(freeBytes - 2L * stageBytes, freeBytes / 2);
     }
 
     /** RocksDB can lower its threads' priority only all the way, but they inherit that of the one that starts them. */
@@ -152,14 +151,13 @@ public final class Tuning implements AutoCloseable {
         }
     }
 
-    /** Compactions begin once {@link BlockSizes} has looked at the tables. */
+    /** Compactions begin once {@link BlockSizes} and {@link JobSizes} have set their options. */
     private ColumnFamilyOptions family(long memtable, String own) throws RocksDBException {
-        return accepted(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(parse("""
+        return accepted(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(
+                        parse("""
                         write_buffer_size=%d
                         disable_auto_compactions=true
                         max_write_buffer_number=2
-                        target_file_size_base=%d
-                        max_compaction_bytes=%d
                         ttl=0
                         periodic_compaction_seconds=0
                         compression=kLZ4Compression
@@ -168,12 +166,7 @@ public final class Tuning implements AutoCloseable {
                         memtable_max_range_deletions=200
                         level0_slowdown_writes_trigger=%d
                         level0_stop_writes_trigger=60
-                        """.formatted(
-                                        memtable,
-                                        tableBytes,
-                                        TABLES_PER_COMPACTION * tableBytes,
-                                        CompactionRate.TOO_MANY_TABLES)
-                        + own)))
+                        """.formatted(memtable, CompactionRate.TOO_MANY_TABLES) + own)))
                 .setTableFormatConfig(new BlockBasedTableConfig()
                         .setFormatVersion(TABLE_FORMAT)
                         .setChecksumType(ChecksumType.kXXH3)

@@ -1,0 +1,23 @@
+package io.lhstore.server;
+
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
+import java.io.File;
+import java.nio.file.Path;
+
+/** What a node may set aside of a file system of this size. */
+record DiskBudget(long bytes) {
+    /** The folder need not exist yet. */
+    static DiskBudget of(Path folder) {
+        File nearest = folder.toAbsolutePath().toFile();
+        while (!nearest.exists() && nearest.getParentFile() != null) {
+            nearest = nearest.getParentFile();
+        }
+        return new DiskBudget(nearest.getTotalSpace());
+    }
+
+    /** The log takes twice what is written between two checkpoints. */
+    Settings lowered(Settings settings) {
+        return settings.atMost(Setting.DISK_RESERVE_BYTES, bytes / 16).atMost(Setting.CHECKPOINT_BYTES, bytes / 32);
+    }
+}

@@ -1,0 +1,72 @@
+package io.lhstore.storage.rocks;
+
+import java.util.List;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Sizes the levels and tables for the free space. The newest levels hold copies of keys that the last one has too, and
+ * a compaction needs as much room as it reads, so both must shrink as the disk fills.
+ */
+public final class JobSizes {
+    private static final int FREE_PER_FIRST_LEVEL = 8;
+    private static final int MIN_TABLE_BYTES = 8 << 20;
+    private static final int MAX_TABLE_BYTES = 64 << 20;
+
+    /** Bounds a compaction below level 0, and so its temporary space. */
+    private static final int TABLES_PER_COMPACTION = 16;
+
+    private final RocksDB rocks;
+    private final ColumnFamilyHandle versions;
+    private final List<ColumnFamilyHandle> others;
+    private final long stageBytes;
+    private volatile long firstLevelBytes;
+
+    JobSizes(RocksDB rocks, ColumnFamilyHandle versions, List<ColumnFamilyHandle> others, long stageBytes) {
+        this.rocks = rocks;
+        this.versions = versions;
+        this.others = others;
+        this.stageBytes = stageBytes;
+    }
+
+    /** The most that level 0 holds, and the level below it. Merging the two is the largest compaction. */
+    public long firstLevelBytes() {
+        return firstLevelBytes;
+    }
+
+    public long tableBytes() {
+        return tableBytes(firstLevelBytes);
+    }
+
+    private static long tableBytes(long firstLevel) {
+        return Math.clamp(
+                firstLevel / TABLES_PER_COMPACTION, Math.min(MIN_TABLE_BYTES, firstLevel / 4), MAX_TABLE_BYTES);
+    }
+
+    /** Follows only large changes, since compactions themselves make the free space swing. */
+    void fit(long freeBytes) throws RocksDBException {
+        long most = 2L * Tuning.LEVEL0_TABLES * stageBytes;
+        long wanted = Math.clamp(freeBytes / FREE_PER_FIRST_LEVEL, stageBytes, most);
+        long grown = Math.min(2 * firstLevelBytes, most);
+        if (wanted < firstLevelBytes * 2 / 3 || (wanted >= grown && wanted > firstLevelBytes)) {
+            set(versions, wanted, wanted);
+            for (ColumnFamilyHandle family : others) {
+                set(family, Math.min(wanted, 2 * stageBytes), wanted);
+            }
+            firstLevelBytes = wanted;
+        }
+    }
+
+    private void set(ColumnFamilyHandle family, long ownFirstLevel, long wanted) throws RocksDBException {
+        long table = tableBytes(wanted);
+        rocks.setOptions(
+                family,
+                MutableColumnFamilyOptions.builder()
+                        .setMaxBytesForLevelBase(ownFirstLevel)
+                        .setTargetFileSizeBase(table)
+                        .setMaxCompactionBytes(Math.min(TABLES_PER_COMPACTION * table, 2 * wanted))
+                        .build());
+    }
+}

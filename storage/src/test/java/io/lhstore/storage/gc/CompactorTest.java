@@ -1,0 +1,54 @@
+package io.lhstore.storage.gc;
+
+import static io.lhstore.core.io.RowsContract.key;
+import static io.lhstore.storage.TestFolder.MEMORY_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.protocol.Range;
+import io.lhstore.storage.os.Disk;
+import io.lhstore.storage.record.Stored;
+import io.lhstore.storage.rocks.Database;
+import io.lhstore.storage.rows.DeadRanges;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.WriteBatch;
+
+@Timeout(60)
+class CompactorTest {
+    @Test
+    void closingCancelsACompactionThatHasBegun(@TempDir Path path) throws Exception {
+        Database database = new Database(path.resolve("rows"), 64 * MEMORY_BYTES, new Disk(path), true);
+        try {
+            for (int table = 1; table <= 3; table++) {
+                writeTable(database, table);
+            }
+            DeadRanges dead = new DeadRanges();
+            dead.add(Range.ALL, 0);
+            try (Compactor compactor = new Compactor(database, () -> {}, dead)) {
+                compactor.consider(1);
+                while (database.rocks.getLongProperty("rocksdb.num-running-compactions") == 0) {
+                    Thread.sleep(1);
+                }
+            }
+            assertThat(database.metrics()).containsEntry("rows_level0_tables", 3L);
+        } finally {
+            database.close(() -> {});
+        }
+    }
+
+    private static void writeTable(Database database, int stamp) throws Exception {
+        SplittableRandom random = new SplittableRandom(stamp);
+        byte[] value = new byte[900];
+        try (WriteBatch batch = new WriteBatch()) {
+            for (int row = 0; row < 20_000; row++) {
+                random.nextBytes(value);
+                batch.put(Stored.stamped(key("row" + row, "").toByteArray(), stamp), value);
+            }
+            database.write(batch, 0);
+        }
+        database.flush();
+    }
+}
