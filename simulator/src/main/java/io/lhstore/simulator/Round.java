@@ -7,6 +7,7 @@ import io.lhstore.client.Statistics;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member.Role;
+import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.simulator.world.Host;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +40,8 @@ final class Round {
             Spread p99,
             Spread busyPercent,
             Spread frames,
+            Spread queueMillis,
+            Spread startDelayMillis,
             long refusals,
             long forwarded,
             long refusedThird,
@@ -46,7 +49,7 @@ final class Round {
         @Override
         public String toString() {
             return ("%.0f commits/s/node; %d failed, %d dropped in %d generators; median/worst: p50 %s ms, p99 %s ms,"
-                            + " loop %s%%, frames/s %s; %d shed, %d forwarded, %d refused a third; %d slow nodes")
+                            + " loop %s%%, frames/s %s, queue %s ms, start delay %s ms; %d shed, %d forwarded, %d refused a third; %d slow nodes")
                     .formatted(
                             commits,
                             failed,
@@ -56,6 +59,8 @@ final class Round {
                             p99,
                             busyPercent,
                             frames,
+ queueMillis,
+ startDelayMillis,
                             refusals,
                             forwarded,
                             refusedThird,
@@ -120,12 +125,18 @@ final class Round {
                 percentile(latencies, 99),
                 Spread.of(busy),
                 Spread.of(frames),
+                gauge(NodeInfo::getQueueMillis),
+                gauge(NodeInfo::getStartDelayMillis),
                 refusals,
                 forwarded() - forwarded,
                 sum(Statistics::refusedThird) - refusedThird,
                 cluster.layout.members().stream()
                         .filter(member -> member.getImpairment() != Impairment.UNIMPAIRED)
                         .count());
+    }
+
+    private Spread gauge(ToLongFunction<NodeInfo> value) {
+        return Spread.of(nodes.stream().filter(Host::isUp).map(host -> (double) value.applyAsLong(host.inspect())).toList());
     }
 
     private static Spread percentile(List<Histogram> latencies, int percent) {

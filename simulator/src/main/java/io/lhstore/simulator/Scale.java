@@ -65,6 +65,9 @@ final class Scale {
                 description = "The fastest processor over the slowest. Default: 2.")
         double spread = 2;
 
+        @Option(names = "--round-trip", paramLabel = "MS", description = "The usual one. Default: 2.")
+        int roundTripMillis = 2;
+
         @Option(names = "--faults", description = "End with dying workers, a failover and a lost machine.")
         boolean faults;
 
@@ -84,7 +87,6 @@ final class Scale {
 
     private static final long PATIENCE = 300 * SECOND;
 
-    private static final Weather NETWORK = new Weather(0, 0, new Latency(MILLI, 0.1, 20 * MILLI));
     private static final Hardware DISK = new Hardware(
             new Latency(MILLI, 0.02, 30 * MILLI),
             Latency.steady(200),
@@ -178,7 +180,7 @@ final class Scale {
 
     /** Only after the set-up, which would take long otherwise. The speeds are evenly spaced around 1, in random order. */
     private void chargeForWork() {
-        cluster.wires.setWeather(NETWORK);
+        cluster.wires.setWeather(new Weather(0, 0, new Latency(shape.roundTripMillis * MILLI / 2, 0.1, 10 * shape.roundTripMillis * MILLI)));
         List<Double> speeds = new ArrayList<>();
         for (int i = 0; i < shape.nodes; i++) {
             speeds.add(StrictMath.pow(shape.spread, i / (shape.nodes - 1.0) - 0.5));

@@ -1,6 +1,7 @@
 package io.lhstore.client.engine;
 
 import io.lhstore.client.ConflictException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
@@ -54,12 +55,12 @@ final class Attempts {
                 throw new CompletionException(new ConflictException(failure.getMessage() + "; waiting to try again: "
                         + Engine.cause(refusal).getMessage()));
             }
-            Txn next = new Txn(engine, this);
+            Txn next = new Txn(engine, this, null);
             if (start != 0) {
                 next.startAt(start);
             }
             // Others are waiting, so a missing start is fetched while the caller's thread wakes up.
-            var unused = next.startToRead(engine.deadline());
+            var unused = next.startToRead(List.of(), engine.deadline());
             return next;
         });
     }

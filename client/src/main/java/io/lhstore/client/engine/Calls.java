@@ -291,7 +291,7 @@ final class Calls {
         peers.watchSilence(pause);
         List<Call> expired = new ArrayList<>();
         for (Call call : pending.values()) {
-            call.sentAt += pause;
+            call.sentAt = Math.min(now, call.sentAt + pause);
             if (call.deadline <= now) {
                 expired.add(call);
             } else if (call.peer != null) {

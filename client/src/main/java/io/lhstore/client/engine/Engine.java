@@ -31,6 +31,7 @@ public final class Engine {
     final Calls calls;
     final Oracle oracle;
     final Renewals renewals;
+    final BusyNodes busyNodes;
     final Admission admission;
     /** For the reads of snapshots, call by call, since a snapshot may stay open for hours. */
     final Admission readAdmission;
@@ -47,6 +48,7 @@ public final class Engine {
         this.calls = new Calls(timers, peers, router, backoff, tally);
         this.oracle = new Oracle(timers, calls);
         this.renewals = new Renewals(timers, calls);
+        this.busyNodes = new BusyNodes(timers, random, router::leaderOf);
         this.admission = new Admission(timers, options.maxTransactions(), restraint::toHold);
         this.readAdmission = new Admission(timers, READS_AT_ONCE, inProgress -> 0);
     }
@@ -62,7 +64,9 @@ public final class Engine {
     }
 
     public void receive(String address, Frame frame) {
-        calls.receive(peers.at(address), frame);
+        Peer peer = peers.at(address);
+        busyNodes.heard(peer, frame.getStartDelayMillis());
+        calls.receive(peer, frame);
     }
 
     /** Part of a frame has come, so the node is alive however long the rest takes. */
@@ -91,12 +95,12 @@ public final class Engine {
 
     /** A snapshot or a transaction. This only allocates, so any thread may call it. */
     public Txn begin() {
-        return new Txn(this, null);
+        return new Txn(this, null, busyNodes.new Ticket());
     }
 
     /** Like {@link #begin}, for a caller that follows each failure with {@link Txn#rerun}. It may have to queue. */
     public Txn beginRerunnable() {
-        return new Txn(this, new Attempts(this));
+        return new Txn(this, new Attempts(this), busyNodes.new Ticket());
     }
 
     /** Fails with an {@link IllegalArgumentException} for a time to come, at which commits could still appear. */
@@ -168,7 +172,9 @@ public final class Engine {
         admission.close();
         readAdmission.close();
         oracle.close();
-        return calls.close();
+        CompletableFuture<Void> delivered = calls.close();
+        busyNodes.close();
+        return delivered;
     }
 
     /** What a future failed with, without the wrapper that a dependent stage adds. */

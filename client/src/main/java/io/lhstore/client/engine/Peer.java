@@ -37,6 +37,11 @@ final class Peer {
     /** It has been sent requests that ask for no answer. */
     boolean unconfirmed;
 
+    /** What it last asked of new transactions, and until when that counts. */
+    int startDelayMillis;
+
+    long busyUntil;
+
     boolean urgent;
 
     Peer(String address) {

@@ -1,5 +1,6 @@
 package io.lhstore.client.engine;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Layout;
@@ -89,6 +90,14 @@ final class Router {
             peer = call.rotation == 0 && lastHeard != null && peers.usable(lastHeard) ? lastHeard : null;
         }
         return peer != null ? peer : anyNode(spread + call.rotation);
+    }
+
+    /** Where a request for the key would go first, as far as is known. */
+    @Nullable
+    Peer leaderOf(ByteString key) {
+        int bucket = Lh.address(Keys.hash(key), image);
+        int leader = leader(bucket);
+        return member(leader != 0 || layout.replicas(bucket).isEmpty() ? leader : layout.replicas(bucket).get(0));
     }
 
     private @Nullable Peer inGroup(int group, int rotation) {

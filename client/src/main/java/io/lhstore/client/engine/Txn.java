@@ -7,6 +7,7 @@ import io.lhstore.client.StoreException;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,6 +27,9 @@ public final class Txn {
     /** Present if the caller will run its function again after a conflict. */
     private final @Nullable Attempts attempts;
 
+    /** Absent for a rerun, which has waited already, and may hold turns that others wait for. */
+    private final BusyNodes.@Nullable Ticket ticket;
+
     private final Turns turns;
     /** Keys that it read while others were queueing to write them. */
     private final Set<ByteString> contended = new LinkedHashSet<>();
@@ -38,32 +42,44 @@ public final class Txn {
     /** It met a conflict or outlived its snapshot, so it did not and will not commit. */
     private boolean beaten;
 
-    Txn(Engine engine, @Nullable Attempts attempts) {
+    Txn(Engine engine, @Nullable Attempts attempts, BusyNodes.@Nullable Ticket ticket) {
+        this.ticket = ticket;
         this.engine = engine;
         this.attempts = attempts;
         this.turns = attempts == null ? new Turns(engine) : attempts.turns;
     }
 
     public CompletableFuture<Long> start() {
-        return start(engine.deadline());
+        return start(List.of(), engine.deadline());
     }
 
-    private CompletableFuture<Long> start(long deadline) {
+    /** The timestamp is taken only once the nodes of the first keys have room. */
+    private CompletableFuture<Long> start(Collection<ByteString> firstKeys, long deadline) {
         if (start == null) {
-            CompletableFuture<Long> timestamp = attempts == null
-                    ? engine.oracle.timestamp(preview, deadline)
-                    : attempts.admit(deadline).thenCompose(admitted -> engine.oracle.timestamp(preview, deadline));
+            CompletableFuture<Void> room = attempts == null
+                    ? room(firstKeys, deadline)
+                    : attempts.admit(deadline).thenCompose(admitted -> room(firstKeys, deadline));
+            CompletableFuture<Long> timestamp = room.thenCompose(ready -> engine.oracle.timestamp(preview, deadline));
             start = timestamp.thenApply(this::hold);
         }
         return start;
     }
 
+    private CompletableFuture<Void> room(Collection<ByteString> keys, long deadline) {
+        return ticket == null ? CompletableFuture.completedFuture(null) : ticket.pass(keys, deadline);
+    }
+
+    /** Without a start, it is the start that waits. */
+    private CompletableFuture<Void> roomAfterStart(Collection<ByteString> keys, long deadline) {
+        return start == null ? CompletableFuture.completedFuture(null) : room(keys, deadline);
+    }
+
     /** Like {@link #start}, for a transaction that is about to read. */
-    CompletableFuture<Long> startToRead(long deadline) {
+    CompletableFuture<Long> startToRead(List<ByteString> keys, long deadline) {
         if (start == null && engine.featureLevel() >= 2) {
             preview = new CompletableFuture<>();
         }
-        return start(deadline);
+        return start(keys, deadline);
     }
 
     void startAt(long timestamp) {
@@ -80,7 +96,7 @@ public final class Txn {
     /** The values of these encoded keys, in the same order. */
     public CompletableFuture<List<Optional<ByteString>>> get(List<ByteString> keys) {
         long deadline = engine.deadline();
-        return read(deadline, timestamp -> get(keys, timestamp, deadline));
+        return read(keys, deadline, timestamp -> get(keys, timestamp, deadline));
     }
 
     private CompletableFuture<List<Optional<ByteString>>> get(List<ByteString> keys, long timestamp, long deadline) {
@@ -106,6 +122,7 @@ public final class Txn {
         long deadline = engine.deadline();
         Request.Scan.Builder scan = Request.Scan.newBuilder().setPrefix(prefix).setLimit(limit);
         return read(
+                        List.of(from),
                         deadline,
                         timestamp -> engine.call(Engine.request(from, timestamp).setScan(scan), deadline))
                 .thenApply(response -> {
@@ -118,19 +135,23 @@ public final class Txn {
     }
 
     /** A rerunnable transaction is admitted as a whole. Any other read waits for a place of its own. */
-    private <T> CompletableFuture<T> read(long deadline, Function<Long, CompletableFuture<T>> atStart) {
+    private <T> CompletableFuture<T> read(List<ByteString> keys, long deadline, Function<Long, CompletableFuture<T>> atStart) {
         if (attempts != null) {
-            return readAtStart(deadline, atStart);
+            return readWithRoom(keys, deadline, atStart);
         }
         return engine.readAdmission
                 .enter(deadline)
                 .thenCompose(admitted ->
-                        readAtStart(deadline, atStart).whenComplete((result, failure) -> engine.readAdmission.leave()));
+                        readWithRoom(keys, deadline, atStart).whenComplete((result, failure) -> engine.readAdmission.leave()));
+    }
+
+    private <T> CompletableFuture<T> readWithRoom(List<ByteString> keys, long deadline, Function<Long, CompletableFuture<T>> atStart) {
+        return roomAfterStart(keys, deadline).thenCompose(ready -> readAtStart(keys, deadline, atStart));
     }
 
     /** Reads at the preview while the oracle confirms it. Nothing is seen of that unless it does become the start. */
-    private <T> CompletableFuture<T> readAtStart(long deadline, Function<Long, CompletableFuture<T>> atStart) {
-        CompletableFuture<Long> confirmed = startToRead(deadline);
+    private <T> CompletableFuture<T> readAtStart(List<ByteString> keys, long deadline, Function<Long, CompletableFuture<T>> atStart) {
+        CompletableFuture<Long> confirmed = startToRead(keys, deadline);
         CompletableFuture<Long> guess = preview;
         if (guess == null || confirmed.isDone()) {
             return confirmed.thenCompose(atStart);
@@ -162,7 +183,9 @@ public final class Txn {
         committing = true;
         beaten = false;
         long deadline = engine.deadline();
-        return start(deadline)
+        Set<ByteString> keys = writes.view().keySet();
+        return roomAfterStart(keys, deadline)
+                .thenCompose(ready -> start(keys, deadline))
                 .thenCompose(timestamp -> writes.view().isEmpty()
                         ? CompletableFuture.completedFuture(timestamp)
                         : write(timestamp, writes, deadline, steps))
