@@ -23,6 +23,7 @@ import io.lhstore.simulator.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +65,12 @@ final class Scale {
                 paramLabel = "X",
                 description = "The fastest processor over the slowest. Default: 2.")
         double spread = 2;
+
+        @Option(names = "--speed", paramLabel = "X", description = "Of all processors. Slow ones are flooded in a shorter run. Default: 1.")
+        double speed = 1;
+
+        @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for every node, such as QUEUE_MILLIS=20.")
+        Map<Setting, Long> settings = Map.of();
 
         @Option(names = "--round-trip", paramLabel = "MS", description = "The usual one. Default: 2.")
         int roundTripMillis = 2;
@@ -118,6 +125,9 @@ final class Scale {
         dice = world.newDice();
         Settings settings =
                 Settings.DEFAULTS.with(Setting.RECENT_WRITE_SLOTS, 16384).with(Setting.REPAIR_MILLIS, 3000);
+        for (Map.Entry<Setting, Long> setting : shape.settings.entrySet()) {
+            settings = settings.with(setting.getKey(), setting.getValue());
+        }
         // With fewer machines, one would hold two replicas of some buckets, and could not be lost.
         nodesPerMachine = shape.nodes < 5 * NODES_PER_MACHINE ? 1 : NODES_PER_MACHINE;
         cluster = new Cluster(world, settings, () -> DISK, nodesPerMachine, 1);
@@ -188,7 +198,7 @@ final class Scale {
         Collections.shuffle(speeds, dice);
         for (Host host : cluster.hosts()) {
             double speed = host.self().getRole() == Role.ANY ? speeds.removeLast() : LARGER_MACHINE;
-            host.runOn(new Processor(world.newDice(), speed, LONGEST_NODE_PAUSE));
+            host.runOn(new Processor(world.newDice(), shape.speed * speed, LONGEST_NODE_PAUSE));
         }
         // A few stores that offer a whole cluster's load would be on machines to match.
         double speed = Math.max(1, (double) shape.nodes / workers.size());

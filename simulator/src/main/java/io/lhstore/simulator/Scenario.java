@@ -135,6 +135,7 @@ record Scenario(
                 .with(Setting.RECENT_WRITE_SLOTS, 1 << dice.between(0, 8));
         settings = sometimes(dice, settings, Setting.LOCK_EXPIRY_MILLIS, 350, 1500);
         settings = sometimes(dice, settings, Setting.LOCK_PATIENCE_MILLIS, 1, 100);
+        settings = sometimes(dice, settings, Setting.QUEUE_MILLIS, 1, 40);
         settings = sometimes(dice, settings, Setting.TURN_MILLIS, 10, 200);
         settings = sometimes(dice, settings, Setting.WAIT_MILLIS, 300, 1000);
         settings = sometimes(dice, settings, Setting.CEILING_MILLIS, 100, 3000);

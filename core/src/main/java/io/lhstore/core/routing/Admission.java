@@ -32,7 +32,7 @@ public final class Admission {
         backlogLimit = context.settings.get(Setting.BACKLOG_BYTES);
         warmUpMillis = 3 * context.settings.get(Setting.ELECTION_MILLIS);
         tickMillis = context.settings.get(Setting.TICK_MILLIS);
-        startDelay = new StartDelay(Long.getLong("target", 40));
+        startDelay = new StartDelay(context.settings.get(Setting.QUEUE_MILLIS));
     }
 
     /** A tick waits for the loop as long as a frame in a socket's buffer does. */
@@ -40,6 +40,9 @@ public final class Admission {
         long late = context.now() - tickedAt - tickMillis;
         tickedAt = context.now();
         startDelay.sample(tickedAt, Math.max(late, context.disk.readQueueMillis()));
+        if (startDelay.millis() > 0) {
+            context.count(Counter.START_DELAY_TICKS);
+        }
     }
 
     public int startDelayMillis() {

@@ -14,7 +14,7 @@ final class StartDelay {
     private static final int LEAST_REQUESTS = 10;
 
     /** The delay's growth with a queue of twice the target. */
-    private static final double GAIN = Double.parseDouble(System.getProperty("gain", "0.5"));
+    private static final double GAIN = 0.5;
     /** Each such time without a queue makes the delay fall faster. */
     private static final double CALM_MILLIS = 250;
 

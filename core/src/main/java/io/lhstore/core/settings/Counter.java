@@ -29,6 +29,8 @@ public enum Counter {
     FORWARDS_REFUSED_THIRD,
     TIMESTAMPS,
     TIMESTAMP_REQUESTS,
+    /** Ticks in which the node asked clients to hold back new transactions. */
+    START_DELAY_TICKS,
     OVERLOAD_REFUSALS,
     ANSWERS_HELD,
     DISK_FULL_REFUSALS,

@@ -2,31 +2,63 @@ package io.lhstore.lab.experiment;
 
 import io.lhstore.bench.load.Measurement;
 import io.lhstore.bench.load.Plan;
-import io.lhstore.bench.load.RateSearch;
+import io.lhstore.bench.workload.Clients;
 import io.lhstore.bench.workload.Crawl;
+import io.lhstore.bench.workload.Dataset;
+import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** {@code bin/lab overload}. */
-@Command(name = "overload", description = "Offers twice the peak rate, and then half of it.")
-public final class Overload extends AtPeak {
-    private static final int AFTER_SECONDS = 5;
+@Command(name = "overload", description = "Offers twice the peak rate, and then compares its stores with new ones.")
+public final class Overload extends Experiment {
+    private static final int PEAK_CONCURRENCY = 1024;
+    private static final int SHORT_SECONDS = 5;
+
+    @Option(names = "--pages")
+    private int pages = Dataset.DEFAULT_PAGES;
 
     @Option(names = "--seconds")
-    private int seconds = 20;
+    private int seconds = 60;
 
     @Override
-    void disturb(Lab lab, Crawl crawl, double peak) {
-        RateSearch runner = lab.runner(crawl);
-        Measurement flood =
-                runner.run(Plan.open(2 * peak, 0, seconds, lab.random().nextLong()));
-        Measurement after =
-                runner.run(Plan.open(peak / 2, 0, AFTER_SECONDS, lab.random().nextLong()));
-        lab.score.atLeast("commits at twice the peak, % of the peak", 100 * flood.perSecond() / peak, 80);
+    void conduct(Lab lab) {
+        Crawl crawl = lab.loadedCrawl(Dataset.crawl(pages));
+        lab.warmUp(crawl);
+        double peak = closedLoop(lab, crawl, 2 * SHORT_SECONDS).perSecond();
+        lab.score.report("peak, in a closed loop, transactions a second", peak);
+
+        Measurement flood = lab.runner(crawl)
+                .run(Plan.open(2 * peak, 0, seconds, lab.random().nextLong()));
+        long backlogGone = System.nanoTime();
+        lab.score.atLeast("commits at twice the peak, % of the peak", 100 * flood.perSecond() / peak, 90);
         lab.score.report("failed transactions", (double) flood.total().failed());
         lab.score.report("arrivals that the generator dropped from its full backlog", (double)
                 flood.total().dropped());
-        lab.score.report(
-                "p99 at half the peak straight afterwards, ms", after.total().millisAt(99));
+        lab.score.atMost(
+                "until no bucket is a replica short, s",
+                lab.await("all replicas are there", Duration.ofMinutes(1), status -> status.underReplicated() == 0),
+                SHORT_SECONDS);
+
+        Lab.sleep(SHORT_SECONDS - Lab.secondsSince(backlogGone));
+        Measurement after = lab.runner(crawl)
+                .run(Plan.open(peak / 2, 0, SHORT_SECONDS, lab.random().nextLong()));
+        lab.score.report("p99 at half the peak, from 5 s after the backlog, ms", after.total().millisAt(99));
+        double old = closedLoop(lab, crawl, SHORT_SECONDS).perSecond();
+        lab.score.include(crawl.audit(true));
+        try (Clients fresh = Clients.connect(lab.clients.stores().size(), () -> lab.cluster.builder().connect())) {
+            fresh.introduce();
+            Crawl again = new Crawl(fresh, crawl.data());
+            lab.score.atLeast(
+                    "the stores' rate afterwards, % of new ones'",
+                    100 * old / closedLoop(lab, again, SHORT_SECONDS).perSecond(),
+                    85);
+            lab.score.include(again.audit(false));
+        }
+    }
+
+    private static Measurement closedLoop(Lab lab, Crawl crawl, int seconds) {
+        return lab.runner(crawl)
+                .run(Plan.closed(PEAK_CONCURRENCY, 2, seconds, lab.random().nextLong()));
     }
 }
