@@ -57,7 +57,7 @@ final class Scale {
         @Option(
                 names = "--flood",
                 paramLabel = "N",
-                description = "Then as many rounds at this rate, and two as before.")
+                description = "Run those rounds at this rate, between others.")
         int flood;
 
         @Option(
@@ -137,14 +137,14 @@ final class Scale {
     List<Round.Figures> run() {
         start();
         int asleepAt = cluster.layout.buckets();
-        growTo(asleepAt + SPLITS_SLEPT_THROUGH);
+        growTo(asleepAt + Math.min(SPLITS_SLEPT_THROUGH, 10 * shape.nodes));
         out.accept("%d nodes, %d clients in %d generators, asleep while %d buckets became %d"
                 .formatted(shape.nodes, workers.size(), generators.size(), asleepAt, cluster.layout.buckets()));
         chargeForWork();
 
         List<Round.Figures> figures = new ArrayList<>();
         crawl("idle", 0, 1, figures);
-        crawl("crawl", shape.rate, shape.rounds, figures);
+        crawl("crawl", shape.rate, shape.flood > 0 ? 1 : shape.rounds, figures);
         if (shape.flood > 0) {
             crawl("flood", shape.flood, shape.rounds, figures);
             long ended = world.now();

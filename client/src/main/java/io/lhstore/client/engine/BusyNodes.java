@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * pauses, its distance and its calls to other nodes hold nothing back.
  */
 final class BusyNodes {
-    /** A node's word counts for this long. */
+    /** A node's word counts for this long, and half of its delay longer. */
     private static final int MEMORY_MILLIS = 2000;
 
     private static final int CHECK_MILLIS = 100;
@@ -93,8 +93,8 @@ final class BusyNodes {
     void heard(Peer node, int delayMillis) {
         node.startDelayMillis = delayMillis;
         if (delayMillis > 0) {
-            node.busyUntil = timers.now() + MEMORY_MILLIS;
-            anyBusyUntil = node.busyUntil;
+            node.busyUntil = timers.now() + MEMORY_MILLIS + delayMillis / 2;
+            anyBusyUntil = Math.max(anyBusyUntil, node.busyUntil);
         }
     }
 

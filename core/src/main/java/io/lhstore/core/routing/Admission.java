@@ -36,9 +36,9 @@ public final class Admission {
     }
 
     /** A tick waits for the loop as long as a frame in a socket's buffer does. */
-    public void tick() {
-        long late = context.now() - tickedAt - tickMillis;
-        tickedAt = context.now();
+    public void tick(long monotonicMillis) {
+        long late = Math.max(0, monotonicMillis - tickedAt - tickMillis);
+        tickedAt = monotonicMillis;
         startDelay.sample(tickedAt, Math.max(late, context.disk.readQueueMillis()));
         if (startDelay.millis() > 0) {
             context.count(Counter.START_DELAY_TICKS);

@@ -1,12 +1,15 @@
 package io.lhstore.core.routing;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+
 /**
  * How long clients should hold a new transaction that needs this node. The delay is a queue that the node keeps at its
  * clients, where waiting costs nothing and holds no snapshot or lock. While it grows by half a second each second, half
  * as many transactions start, however many clients there are. So the node's own queue sets how fast the delay changes.
  */
 final class StartDelay {
-    /** A queue counts only if it lasts through a window, so a pause and the long turn after it do not. */
+    /** A queue counts only if it lasts this long, and for some samples. A pause and the long turn after it do not. */
     private static final int WINDOW_MILLIS = 100;
 
     private static final int LEAST_SAMPLES = 3;
@@ -15,20 +18,21 @@ final class StartDelay {
 
     /** The delay's growth with a queue of twice the target. */
     private static final double GAIN = 0.5;
+    /** At this growth no transaction starts. */
+    private static final double FASTEST_GROWTH = 2;
     /** Each such time without a queue makes the delay fall faster. */
     private static final double CALM_MILLIS = 250;
 
+    private static final int LONGEST_STEP_MILLIS = 1000;
     private static final int LONGEST_MILLIS = 60_000;
 
+    private record Sample(long at, long queueMillis, long requests) {}
+
     private final long targetMillis;
-    private long sampledAt;
-    private long windowStart;
+    private final Deque<Sample> window = new ArrayDeque<>();
+    private long requests;
     private long queuedAt;
-    private int samples;
-    private int requests;
-    private long shortest = Long.MAX_VALUE;
     private long standingMillis;
-    private double growth;
     private double millis;
 
     StartDelay(long targetMillis) {
@@ -42,29 +46,27 @@ final class StartDelay {
 
     /** @param queueMillis how long work now waits in this node */
     void sample(long now, long queueMillis) {
-        millis = Math.clamp(millis + growth * (now - sampledAt), 0, LONGEST_MILLIS);
-        sampledAt = now;
-        shortest = Math.min(shortest, queueMillis);
-        if (++samples < LEAST_SAMPLES || now - windowStart < WINDOW_MILLIS) {
-            return;
+        long step = window.isEmpty() ? 0 : Math.min(now - window.getLast().at, LONGEST_STEP_MILLIS);
+        window.add(new Sample(now, queueMillis, requests));
+        while (window.size() > LEAST_SAMPLES && now - window.getFirst().at > WINDOW_MILLIS) {
+            window.remove();
         }
-        standingMillis = shortest;
-        double excess = requests < LEAST_REQUESTS ? -1 : (double) standingMillis / targetMillis - 1;
+        standingMillis = queueMillis;
+        window.forEach(sample -> standingMillis = Math.min(standingMillis, sample.queueMillis));
+        boolean loaded = requests - window.getFirst().requests >= LEAST_REQUESTS;
+        double excess = loaded ? (double) standingMillis / targetMillis - 1 : -1;
         if (excess > -0.5) {
             queuedAt = now;
         }
-        growth = Math.min(1, GAIN * excess * (1 + (now - queuedAt) / CALM_MILLIS));
-        windowStart = now;
-        samples = 0;
-        requests = 0;
-        shortest = Long.MAX_VALUE;
+        double growth = Math.min(FASTEST_GROWTH, GAIN * excess * (1 + (now - queuedAt) / CALM_MILLIS));
+        millis = Math.clamp(millis + growth * step, 0, LONGEST_MILLIS);
     }
 
     int millis() {
         return (int) millis;
     }
 
-    /** The shortest queue of the last window. */
+    /** The shortest queue of the window. */
     int standingMillis() {
         return (int) standingMillis;
     }
