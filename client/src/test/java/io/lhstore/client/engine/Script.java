@@ -49,6 +49,9 @@ final class Script implements Transport {
     int buckets = 1;
     long cluster = 7;
     long now;
+    /** What the bucket's leader asks of new transactions. */
+    int startDelayMillis;
+
     private final List<Sent> arriving = new ArrayList<>();
     private final List<Sent> unread = new ArrayList<>();
     private long timestamp = 100;
@@ -153,6 +156,7 @@ final class Script implements Transport {
                         .setFrom(sent.node)
                         .setBuckets(buckets)
                         .setTableVersion(1)
+                        .setStartDelayMillis(sent.node == 1 ? startDelayMillis : 0)
                         .addResponses(response.setId(sent.request.getId()))
                         .build());
     }

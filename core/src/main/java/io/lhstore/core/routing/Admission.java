@@ -36,7 +36,8 @@ public final class Admission {
     }
 
     /** A tick waits for the loop as long as a frame in a socket's buffer does. */
-    public void tick(long monotonicMillis) {
+    public void tick() {
+        long monotonicMillis = context.clock.monotonic();
         long late = Math.max(0, monotonicMillis - tickedAt - tickMillis);
         tickedAt = monotonicMillis;
         startDelay.sample(tickedAt, Math.max(late, context.disk.readQueueMillis()));

@@ -30,6 +30,11 @@ public final class Clock {
         return now;
     }
 
+    /** Milliseconds from any origin, with pauses and long turns in full. */
+    public long monotonic() {
+        return lastTick;
+    }
+
     /** When the node last went on after a pause long enough to cost it what it led, or 0. */
     public long resumedAt() {
         return resumedAt;

@@ -1,0 +1,54 @@
+package io.lhstore.core.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class StartDelayTest {
+    private static final int TARGET = 40;
+
+    private final StartDelay delay = new StartDelay(TARGET);
+    private long now;
+
+    @Test
+    void aPauseAndTheLongTurnAfterItAskForNothing() {
+        turns(20, 0, 50);
+        turns(1, 5000, 50);
+        turns(1, 400, 5000);
+        assertThat(delay.millis()).isZero();
+    }
+
+    @Test
+    void theDelayGrowsInProportionToTheQueue() {
+        turns(10, TARGET, 50);
+        assertThat(delay.millis()).isZero();
+        turns(2, 2 * TARGET, 50);
+        turns(100, 2 * TARGET, 50);
+        assertThat(delay.millis()).isEqualTo(100 * (2 * TARGET + 10) / 2);
+    }
+
+    @Test
+    void aNodeThatIsLateWithoutLoadAsksForNothing() {
+        turns(100, 500, 1);
+        assertThat(delay.standingMillis()).isEqualTo(500);
+        assertThat(delay.millis()).isZero();
+    }
+
+    @Test
+    void tenSecondsOfDelayAreForgottenWithinFour() {
+        turns(27, 190, 50);
+        assertThat(delay.millis()).isGreaterThan(9000);
+        turns(400, 0, 50);
+        assertThat(delay.millis()).isZero();
+    }
+
+    private void turns(int count, long lateMillis, int requests) {
+        for (int turn = 0; turn < count; turn++) {
+            for (int i = 0; i < requests; i++) {
+                delay.countRequest();
+            }
+            now += 10 + lateMillis;
+            delay.sample(now, lateMillis);
+        }
+    }
+}
