@@ -59,8 +59,8 @@ final class Round {
                             p99,
                             busyPercent,
                             frames,
- queueMillis,
- startDelayMillis,
+                            queueMillis,
+                            startDelayMillis,
                             refusals,
                             forwarded,
                             refusedThird,
@@ -136,7 +136,10 @@ final class Round {
     }
 
     private Spread gauge(ToLongFunction<NodeInfo> value) {
-        return Spread.of(nodes.stream().filter(Host::isUp).map(host -> (double) value.applyAsLong(host.inspect())).toList());
+        return Spread.of(nodes.stream()
+                .filter(Host::isUp)
+                .map(host -> (double) value.applyAsLong(host.inspect()))
+                .toList());
     }
 
     private static Spread percentile(List<Histogram> latencies, int percent) {

@@ -54,10 +54,7 @@ final class Scale {
         @Option(names = "--rounds", paramLabel = "N", description = "Rounds at that rate. Default: 4.")
         int rounds = 4;
 
-        @Option(
-                names = "--flood",
-                paramLabel = "N",
-                description = "Run those rounds at this rate, between others.")
+        @Option(names = "--flood", paramLabel = "N", description = "Run those rounds at this rate, between others.")
         int flood;
 
         @Option(
@@ -66,10 +63,16 @@ final class Scale {
                 description = "The fastest processor over the slowest. Default: 2.")
         double spread = 2;
 
-        @Option(names = "--speed", paramLabel = "X", description = "Of all processors. Slow ones are flooded in a shorter run. Default: 1.")
+        @Option(
+                names = "--speed",
+                paramLabel = "X",
+                description = "Of all processors. Slow ones are flooded in a shorter run. Default: 1.")
         double speed = 1;
 
-        @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for every node, such as QUEUE_MILLIS=20.")
+        @Option(
+                names = "--set",
+                paramLabel = "NAME=VALUE",
+                description = "A setting for every node, such as QUEUE_MILLIS=20.")
         Map<Setting, Long> settings = Map.of();
 
         @Option(names = "--round-trip", paramLabel = "MS", description = "The usual one. Default: 2.")
@@ -190,7 +193,8 @@ final class Scale {
 
     /** Only after the set-up, which would take long otherwise. The speeds are evenly spaced around 1, in random order. */
     private void chargeForWork() {
-        cluster.wires.setWeather(new Weather(0, 0, new Latency(shape.roundTripMillis * MILLI / 2, 0.1, 10 * shape.roundTripMillis * MILLI)));
+        cluster.wires.setWeather(new Weather(
+                0, 0, new Latency(shape.roundTripMillis * MILLI / 2, 0.1, 10 * shape.roundTripMillis * MILLI)));
         List<Double> speeds = new ArrayList<>();
         for (int i = 0; i < shape.nodes; i++) {
             speeds.add(StrictMath.pow(shape.spread, i / (shape.nodes - 1.0) - 0.5));

@@ -97,7 +97,10 @@ final class Router {
     Peer leaderOf(ByteString key) {
         int bucket = Lh.address(Keys.hash(key), image);
         int leader = leader(bucket);
-        return member(leader != 0 || layout.replicas(bucket).isEmpty() ? leader : layout.replicas(bucket).get(0));
+        return member(
+                leader != 0 || layout.replicas(bucket).isEmpty()
+                        ? leader
+                        : layout.replicas(bucket).get(0));
     }
 
     private @Nullable Peer inGroup(int group, int rotation) {

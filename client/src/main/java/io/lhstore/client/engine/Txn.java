@@ -135,22 +135,25 @@ public final class Txn {
     }
 
     /** A rerunnable transaction is admitted as a whole. Any other read waits for a place of its own. */
-    private <T> CompletableFuture<T> read(List<ByteString> keys, long deadline, Function<Long, CompletableFuture<T>> atStart) {
+    private <T> CompletableFuture<T> read(
+            List<ByteString> keys, long deadline, Function<Long, CompletableFuture<T>> atStart) {
         if (attempts != null) {
             return readWithRoom(keys, deadline, atStart);
         }
         return engine.readAdmission
                 .enter(deadline)
-                .thenCompose(admitted ->
-                        readWithRoom(keys, deadline, atStart).whenComplete((result, failure) -> engine.readAdmission.leave()));
+                .thenCompose(admitted -> readWithRoom(keys, deadline, atStart)
+                        .whenComplete((result, failure) -> engine.readAdmission.leave()));
     }
 
-    private <T> CompletableFuture<T> readWithRoom(List<ByteString> keys, long deadline, Function<Long, CompletableFuture<T>> atStart) {
+    private <T> CompletableFuture<T> readWithRoom(
+            List<ByteString> keys, long deadline, Function<Long, CompletableFuture<T>> atStart) {
         return roomAfterStart(keys, deadline).thenCompose(ready -> readAtStart(keys, deadline, atStart));
     }
 
     /** Reads at the preview while the oracle confirms it. Nothing is seen of that unless it does become the start. */
-    private <T> CompletableFuture<T> readAtStart(List<ByteString> keys, long deadline, Function<Long, CompletableFuture<T>> atStart) {
+    private <T> CompletableFuture<T> readAtStart(
+            List<ByteString> keys, long deadline, Function<Long, CompletableFuture<T>> atStart) {
         CompletableFuture<Long> confirmed = startToRead(keys, deadline);
         CompletableFuture<Long> guess = preview;
         if (guess == null || confirmed.isDone()) {

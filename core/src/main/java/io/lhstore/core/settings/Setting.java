@@ -38,7 +38,7 @@ public enum Setting {
     /** Snapshots that a node sends at once. It receives twice as many. */
     SNAPSHOTS_AT_ONCE(4),
     /** While work waits in the node for longer than this, clients hold back the new transactions that need it. */
-    QUEUE_MILLIS(40),
+    QUEUE_MILLIS(30),
     /** Beyond this many requests in progress, reads are refused; beyond half as many again, prewrites too. */
     REQUEST_LIMIT(50_000),
     /** Beyond this many bytes on their way to the disk, prewrites are refused. */

@@ -43,16 +43,18 @@ public final class Overload extends Experiment {
         Lab.sleep(SHORT_SECONDS - Lab.secondsSince(backlogGone));
         Measurement after = lab.runner(crawl)
                 .run(Plan.open(peak / 2, 0, SHORT_SECONDS, lab.random().nextLong()));
-        lab.score.report("p99 at half the peak, from 5 s after the backlog, ms", after.total().millisAt(99));
+        lab.score.report(
+                "p99 at half the peak, from 5 s after the backlog, ms",
+                after.total().millisAt(99));
         double old = closedLoop(lab, crawl, SHORT_SECONDS).perSecond();
         lab.score.include(crawl.audit(true));
-        try (Clients fresh = Clients.connect(lab.clients.stores().size(), () -> lab.cluster.builder().connect())) {
+        try (Clients fresh = Clients.connect(
+                lab.clients.stores().size(), () -> lab.cluster.builder().connect())) {
             fresh.introduce();
             Crawl again = new Crawl(fresh, crawl.data());
             lab.score.atLeast(
                     "the stores' rate afterwards, % of new ones'",
-                    100 * old / closedLoop(lab, again, SHORT_SECONDS).perSecond(),
-                    85);
+                    100 * old / closedLoop(lab, again, SHORT_SECONDS).perSecond(), 85);
             lab.score.include(again.audit(false));
         }
     }
