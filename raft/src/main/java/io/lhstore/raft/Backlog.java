@@ -27,7 +27,7 @@ final class Backlog {
             behindSince = behind ? now : 0;
         }
         boolean patient = !behind || now - behindSince < PATIENCE * tuning.electionMillis();
-        long withSlack = lackingBytes + (long) Leader.WINDOW * tuning.appendBytes();
+        long withSlack = lackingBytes + (long) Replication.WINDOW * tuning.appendBytes();
         allowed = patient ? withSlack : Math.min(withSlack, allowed - Math.max(0, takenBytes - taken) / GAIN_PARTS);
         exceeded = lackingBytes > allowed;
         taken = takenBytes;

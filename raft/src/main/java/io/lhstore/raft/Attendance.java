@@ -1,0 +1,98 @@
+package io.lhstore.raft;
+
+import io.lhstore.protocol.wire.Configuration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's members, and which of them answer and keep up. */
+final class Attendance {
+    final Progress self;
+
+    private final Raft raft;
+    private final RaftLog log;
+    private final RaftHost host;
+    private final List<Progress> followers = new ArrayList<>();
+    private List<Progress> voters = List.of();
+
+    Attendance(Raft raft, RaftLog log, RaftHost host) {
+        this.raft = raft;
+        this.log = log;
+        this.host = host;
+        self = new Progress(raft.self(), log.last(), log.last(), host.now());
+        track(log.last());
+    }
+
+    /** Learners too. */
+    List<Progress> followers() {
+        return followers;
+    }
+
+    /** The leader too, unless it is being removed. */
+    List<Progress> voters() {
+        return voters;
+    }
+
+    boolean isHealthy(int node) {
+        Progress progress = progress(node);
+        return progress != null && isHealthy(progress);
+    }
+
+    boolean isHealthy(Progress progress) {
+        return progress == self
+                ? raft.isProven()
+                : progress.standing == Standing.PROVEN && !progress.probing && !isSilent(progress) && !lags(progress);
+    }
+
+    boolean hasRoom() {
+        return healthyVoters().filter(node -> !host.isFull(node)).count() >= Quorum.majority(voters.size());
+    }
+
+    void track(long logged) {
+        Configuration configuration = log.configuration();
+        List<Integer> members = new ArrayList<>(configuration.getVotersList());
+        members.addAll(configuration.getLearnersList());
+        followers.removeIf(follower -> !members.contains(follower.node));
+        self.voter = false;
+        voters = new ArrayList<>();
+        for (int node : members) {
+            Progress progress = progress(node);
+            if (progress == null) {
+                progress = new Progress(node, logged, log.oldest(), host.now());
+                followers.add(progress);
+            }
+            progress.voter = configuration.getVotersList().contains(node);
+            if (progress.voter) {
+                voters.add(progress);
+            }
+        }
+    }
+
+    Stream<Integer> healthyVoters() {
+        return voters.stream().map(voter -> voter.node).filter(this::isHealthy);
+    }
+
+    /** Whether it has yet to be sent committed entries that were not held back from it. */
+    boolean lags(Progress follower) {
+        return follower.sent < Math.min(raft.commit(), follower.overdue);
+    }
+
+    boolean isSilent(Progress follower) {
+        return host.now() - lastSignOf(follower) > 2 * raft.tuning().electionMillis();
+    }
+
+    long lastSignOf(Progress follower) {
+        return follower.answered ? raft.lastSignOf(follower.node, follower.heardAt) : follower.heardAt;
+    }
+
+    @Nullable
+    Progress progress(int node) {
+        for (Progress follower : followers) {
+            if (follower.node == node) {
+                return follower;
+            }
+        }
+        return node == self.node ? self : null;
+    }
+}

@@ -1,0 +1,203 @@
+package io.lhstore.raft;
+
+import io.lhstore.protocol.wire.LogEntry;
+import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.protocol.wire.RaftMessage.Kind;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/** What a leader sends to which follower, and when. */
+final class Replication {
+    /** Appends of full size that may be unacknowledged by one replica, or by all of a node's that lag. */
+    static final int WINDOW = 8;
+
+    /** Entries are held back from a follower only up to this size, beyond which a frame's own cost is nothing. */
+    private static final int MOST_HELD_BYTES = 64 << 10;
+
+    private final Leader leader;
+    private final Raft raft;
+    private final RaftLog log;
+    private final RaftHost host;
+    private final Attendance members;
+
+    Replication(Leader leader, Raft raft, RaftLog log, RaftHost host, Attendance members) {
+        this.leader = leader;
+        this.raft = raft;
+        this.log = log;
+        this.host = host;
+        this.members = members;
+    }
+
+    boolean fallBack(long index, IntConsumer late) {
+        if (raft.commit() >= index) {
+            return false;
+        }
+        for (Progress follower : members.followers()) {
+            if (follower.match.any < index && follower.sent >= index) {
+                late.accept(follower.node);
+            }
+        }
+        sendToAll();
+        return true;
+    }
+
+    /** A follower whose node beats needs one only for news. A large tail to drop is news. */
+    boolean needsNoHeartbeat(Progress follower) {
+        return host.isBeating(follower.node)
+                && follower.answered
+                && follower.match.any == log.last()
+                && members.isHealthy(follower)
+                && follower.toldCommit == raft.commit()
+                && follower.toldHeir == leader.heir()
+                && log.offset(settled()) - follower.toldSettled <= MOST_HELD_BYTES;
+    }
+
+    /**
+     * New entries go at once only to as many followers as their commit needs. The heir is one, so that it can win an
+     * election. The others get them with the heartbeat, which halves the frames and spares those followers a sync.
+     */
+    void chooseRecipients() {
+        boolean settled = raft.isProven()
+                && members.self.voter
+                && !leader.isHandingOver()
+                && log.configurationIndex() <= raft.commit();
+        Progress first = members.progress(leader.heir());
+        if (!settled || first == null || !isPrompt(first)) {
+            sendToAll();
+            return;
+        }
+        int lacking = Quorum.majority(members.voters().size()) - 2;
+        boolean held = false;
+        for (Progress follower : members.followers()) {
+            boolean needed = follower == first || (lacking > 0 && isPrompt(follower));
+            lacking -= needed && follower != first ? 1 : 0;
+            if (needed || !mayWait(follower)) {
+                follower.due = log.last();
+            }
+            held |= follower.due < log.last();
+        }
+        if (lacking > 0) {
+            sendToAll();
+        } else if (held && raft.commit() < leader.awaited()) {
+            host.heldBack(leader, log.last());
+        }
+    }
+
+    void sendToAll() {
+        for (Progress follower : members.followers()) {
+            follower.due = log.last();
+        }
+    }
+
+    /** No replica that could still use the log needs the entries up to here. */
+    long settled() {
+        long settled = raft.commit();
+        for (Progress follower : members.followers()) {
+            if (follower.needsAfter >= log.oldest()) {
+                settled = Math.min(settled, follower.needsAfter);
+            }
+        }
+        return settled;
+    }
+
+    /** A replica on a full disk is left behind like a dead one, for as long as the others can do without it. */
+    boolean isSpared(Progress follower) {
+        return host.isFull(follower.node) && members.hasRoom();
+    }
+
+    void sendEntries(Progress follower) {
+        boolean lagging = members.lags(follower);
+        follower.overdue = follower.due;
+        if (follower.sent >= follower.due || isSpared(follower)) {
+            return;
+        }
+        long window = (long) WINDOW * raft.tuning().appendBytes();
+        boolean paced = false;
+        if (lagging) {
+            window = Math.ceilDiv(window, groupsLaggingWith(follower));
+            // Otherwise the commits wait for this replica.
+            paced = members.healthyVoters().count()
+                    >= Quorum.majority(members.voters().size());
+        }
+        follower.probing |= follower.sent < log.oldest();
+        while (!follower.probing
+                && !follower.reading
+                && follower.sent < follower.due
+                && log.bytes(follower.inFlightAfter, follower.sent) < window) {
+            long allowed = paced ? follower.catchUp.allowedBytes() : window;
+            if (allowed <= 0) {
+                return;
+            }
+            sendBatch(follower, Math.min(raft.tuning().appendBytes(), Math.min(window, allowed)));
+        }
+    }
+
+    void sendAppend(Progress follower, List<LogEntry> entries) {
+        long previous = Math.max(follower.sent, log.oldest());
+        RaftMessage.Builder append = raft.message(Kind.APPEND)
+                .setIndex(previous)
+                .setLogTerm(log.term(previous))
+                .setCommit(raft.commit())
+                .setSettled(settled())
+                .setHeir(leader.heir())
+                .setUnhurried(
+                        raft.commit() >= leader.awaited() && !leader.isHandingOver() && members.isHealthy(follower))
+                .addAllEntries(entries);
+        follower.sent = previous + entries.size();
+        follower.hurriedThrough = append.getUnhurried() ? follower.hurriedThrough : follower.sent;
+        follower.heardAt = members.lastSignOf(follower);
+        follower.answered = false;
+        follower.toldCommit = append.getCommit();
+        follower.toldSettled = log.offset(append.getSettled());
+        follower.toldHeir = leader.heir();
+        host.send(follower.node, append.build());
+    }
+
+    int groupsLaggingWith(Progress follower) {
+        return Math.max(1, host.groupsLaggingOn(follower.node));
+    }
+
+    void reviewBacklog(Progress follower) {
+        boolean behind = members.lags(follower)
+                && follower.match.any >= log.oldest()
+                && !members.isSilent(follower)
+                && host.isFit(follower.node);
+        long taken = log.offset(follower.match.any);
+        follower.backlog.review(behind, taken, log.offset(log.last()) - taken, host.now(), raft.tuning());
+    }
+
+    /** Whether it was sent an entry that nobody waited for then, and somebody does now. */
+    boolean isOwedHurry(Progress follower) {
+        return raft.commit() < leader.awaited()
+                && follower.sent >= leader.awaited()
+                && Math.max(follower.hurriedThrough, follower.match.any) < leader.awaited()
+                && !follower.probing;
+    }
+
+    private boolean isPrompt(Progress follower) {
+        return follower.voter && members.isHealthy(follower) && host.isPrompt(follower.node);
+    }
+
+    private boolean mayWait(Progress follower) {
+        return follower.voter
+                && members.isHealthy(follower)
+                && log.bytes(follower.due, log.last())
+                        <= Math.min(MOST_HELD_BYTES, raft.tuning().appendBytes());
+    }
+
+    private void sendBatch(Progress follower, long bytes) {
+        long previous = follower.sent;
+        follower.reading = true;
+        log.read(previous, leader.logged(), bytes, (entries, _) -> {
+            follower.reading = false;
+            // If they were on disk, anything may have happened since.
+            if (raft.leading() == leader
+                    && follower.sent == previous
+                    && previous >= log.oldest()
+                    && !follower.probing) {
+                follower.catchUp.sent(log.bytes(previous, previous + entries.size()));
+                sendAppend(follower, entries);
+            }
+        });
+    }
+}
