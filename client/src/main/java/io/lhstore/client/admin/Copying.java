@@ -50,7 +50,7 @@ public final class Copying {
         return cluster.layout();
     }
 
-    /** @throws RefusedException while the cluster has a node that can't load keys or run errands */
+    /** Throws a {@link RefusedException} while the cluster has a node that can't load keys or run errands. */
     public Layout upgradedLayout() {
         Layout layout = layout();
         if (layout.featureLevel() < FEATURE_LEVEL) {

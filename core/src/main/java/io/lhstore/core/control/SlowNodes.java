@@ -136,7 +136,7 @@ final class SlowNodes {
 
     private void judge(List<Case> heard) {
         LOG.debug("Lateness in ms: {}", heard);
-        double limit = Math.max(floorMillis, TIMES_THE_MEDIAN * median(heard, Case::lateness));
+        double limit = Math.max((double) floorMillis, TIMES_THE_MEDIAN * median(heard, Case::lateness));
         boolean loaded = median(heard, node -> node.window.busy()) > SATURATED / 3;
         // Where many are short of time, the others could not take over from the worst.
         boolean hopeless = heard.stream().filter(this::isStalled).count() > mostOf(heard.size());

@@ -106,7 +106,7 @@ public final class Node {
         if (ours && membership.turnsAway(frame)) {
             return;
         }
-        if (ours && from != 0 && from != context.self() ? !starts.admits(connection, frame) : starts.isOvertaken()) {
+        if ((ours && from != 0 && from != context.self()) ? !starts.admits(connection, frame) : starts.isOvertaken()) {
             return;
         }
         if (ours && from != 0 && from != context.self()) {
