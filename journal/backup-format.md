@@ -1,5 +1,7 @@
 # A backup is export's format, in checksummed parts
 
+Superseded by [backup.md](backup.md) and [backup-wholeness.md](backup-wholeness.md).
+
 **Problem.** A backup must be one snapshot, taken under load, and fit an empty cluster of any size. A damaged or partial one
 must be refused before anything is written.
 
