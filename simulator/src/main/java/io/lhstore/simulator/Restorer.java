@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -119,7 +120,8 @@ final class Restorer {
         List<Object> key = List.of(name, job.getRound(), job.getTries());
         if (tries.add(key)) {
             Client client = process(name);
-            SavedKeys backup = backups.get(job.getRestore().getUrl());
+            SavedKeys backup =
+                    Objects.requireNonNull(backups.get(job.getRestore().getUrl()));
             attempt(client, () -> new RestoreCarrier(client, dice, job, backup, alive).run(), () -> tries.remove(key));
         }
     }
@@ -153,7 +155,8 @@ final class Restorer {
             if (plan.getPhase() == RestorePlan.Phase.OPENING
                     && Restorations.isWhole(plan)
                     && recorded.add(job.getId())) {
-                history.restored(backups.get(plan.getUrl()).values(), plan.getTimestamp());
+                history.restored(
+                        Objects.requireNonNull(backups.get(plan.getUrl())).values(), plan.getTimestamp());
             }
         }
     }

@@ -194,7 +194,7 @@ final class Scale {
     /** Only after the set-up, which would take long otherwise. The speeds are evenly spaced around 1, in random order. */
     private void chargeForWork() {
         cluster.wires.setWeather(new Weather(
-                0, 0, new Latency(shape.roundTripMillis * MILLI / 2, 0.1, 10 * shape.roundTripMillis * MILLI)));
+                0, 0, new Latency(shape.roundTripMillis * MILLI / 2, 0.1, 10L * shape.roundTripMillis * MILLI)));
         List<Double> speeds = new ArrayList<>();
         for (int i = 0; i < shape.nodes; i++) {
             speeds.add(StrictMath.pow(shape.spread, i / (shape.nodes - 1.0) - 0.5));

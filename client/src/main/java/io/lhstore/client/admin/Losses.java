@@ -24,9 +24,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -44,7 +44,7 @@ final class Losses {
             .thenComparingLong(copy -> copy.replica.getLastIndex());
 
     private final Layout layout;
-    private final SortedSet<Integer> lost;
+    private final NavigableSet<Integer> lost;
     private final Map<Integer, NodeInfo> nodes = new TreeMap<>();
     private final Map<Integer, List<Copy>> copies = new HashMap<>();
     private final Set<Integer> led = new HashSet<>();

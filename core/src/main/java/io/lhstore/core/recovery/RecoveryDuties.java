@@ -77,7 +77,7 @@ public final class RecoveryDuties {
             findings = new Findings();
             locks = new OldLocks(context, plan);
             nextAt = 0;
-            var unused = adopt.apply(plan.getLineage());
+            var _ = adopt.apply(plan.getLineage());
         }
         // The generation may be ahead of the table, and then this plan has been replaced.
         if (!RecoveryPlans.isRunning(plan)

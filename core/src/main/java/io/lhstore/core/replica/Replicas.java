@@ -314,7 +314,8 @@ public final class Replicas {
             case DISCARD -> replica.discard();
             case EMPTIED -> replica.setEmptied(record.getEmptied());
             case CHANGE_NOT_SET -> {}
-            case TABLE, SAFE_POINT, LINEAGE, START -> throw new IllegalArgumentException("not about a replica");
+            case TABLE, SAFE_POINT, LINEAGE, START, HIGH_WATER, SALVAGE ->
+                throw new IllegalArgumentException("not about a replica");
         }
     }
 

@@ -203,7 +203,9 @@ public final class Database {
             boolean goesOn = errors > backgroundErrors;
             backgroundErrors = errors;
             for (long end = System.nanoTime() + RETRY.toNanos(); goesOn && end - System.nanoTime() > 0; ) {
-                goesOn = compactPiece(versions) | compactPiece(notes) | compactPiece(state);
+                goesOn = compactPiece(versions);
+                goesOn |= compactPiece(notes);
+                goesOn |= compactPiece(state);
             }
         } catch (RocksDBException | UncheckedIOException e) {
             // As when RocksDB has taken the same tables. A failure that matters also fails writes.
