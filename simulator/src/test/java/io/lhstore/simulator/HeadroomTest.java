@@ -5,10 +5,13 @@ import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Impairment;
+import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Processor;
+import io.lhstore.simulator.world.Wires;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -66,7 +69,7 @@ class HeadroomTest extends Script {
         control.crash();
         control.start();
         List<Double> busy = busy(10);
-        assertThat(busy.getFirst()).isLessThan(busy.getLast() + 0.15);
+        assertThat(busy.getFirst()).isLessThan(0.8);
         assertThat(counter("leader_transfers") - transfers)
                 .as("nothing flaps, not even under a new control leader")
                 .isLessThan(5);
@@ -74,6 +77,30 @@ class HeadroomTest extends Script {
         stopped = true;
         eventually("it has its share again", () -> nodes.getFirst().inspect().getLeaderCount() >= SHARE - 1);
         assertThat(counter("forwards_refused_third")).isZero();
+    }
+
+    /** As measured on 150 small machines, whose loops were all 60 to 72% busy whatever they led. */
+    @Test
+    void noiseBelowTheKneeMovesNothing() {
+        start(NODES, NODES * SHARE);
+        Dice dice = world.newDice();
+        Wires.Tap tap = (from, to, frame) -> {
+            Frame.Builder told = frame.toBuilder();
+            for (PeerMessage.Builder message : told.getPeerBuilderList()) {
+                if (message.hasReport()) {
+                    int percent = 60 + 12 * frame.getFrom() / NODES + dice.between(-15, 15);
+                    message.getReportBuilder().getVitalsBuilder().setBusy(percent / 100f);
+                }
+            }
+            return told.build();
+        };
+        seconds(10);
+        long transfers = counter("leader_transfers");
+        cluster.wires.tap(tap);
+        seconds(60);
+
+        assertThat(counter("leader_transfers")).isEqualTo(transfers);
+        cluster.wires.untap(tap);
     }
 
     @Test

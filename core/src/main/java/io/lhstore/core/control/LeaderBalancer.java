@@ -7,21 +7,17 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which replica leads each bucket. A busy node gives leaders to those with more headroom, and a slow one gives
+ * Decides which replica leads each bucket. A node that is short of time gives leaders to those with headroom, and a slow one gives
  * up all. Nodes with time to spare get even shares, by the number of buckets and by the share of the hash space: the two
  * differ because a bucket that has not split yet is twice as busy as one that has.
  *
  * <p>Every hand-over is a target in the table, behind the view barrier, so none costs a request a third forward.
  */
 final class LeaderBalancer {
-    /** Only a node that is busier than this gives leaders away for the sake of headroom. */
-    private static final double BUSY = 0.5;
-    /** Only one that stays below this takes them for the sake of evenness. Between the two, nothing moves. */
-    private static final double CALM = 0.4;
-    /** After a hand-over for headroom the giver must still be this much busier, or noise would send it back. */
-    private static final double MARGIN = 0.05;
     /** Of the mean share. A node that is busy even with this has another reason, such as one hot bucket. */
     private static final double LEAST_SHARE = 0.25;
+    /** A node with much more would be swamped whenever its processor faltered. */
+    private static final double MOST_SHARE = 1.5;
 
     /** Of a node's leaders. Takers may put hand-overs off, and the giver must not go on shedding because it is still busy. */
     private static final double MOST_PENDING = 0.1;
@@ -38,7 +34,7 @@ final class LeaderBalancer {
     /** For a new leader. */
     static final Comparator<NodeLoad> LEAST_LOADED_FIRST = NodeLoad.FITTEST_FIRST
             .thenComparing(host -> host.overloaded)
-            .thenComparingDouble(host -> Math.max(CALM, host.headroom.busy()))
+            .thenComparingDouble(host -> host.headroom.pressure())
             .thenComparingDouble(host -> host.leaderShare);
 
     private record HandOver(Placement placement, NodeLoad taker) {}
@@ -87,7 +83,7 @@ final class LeaderBalancer {
         }
         int left = HANDOVERS_PER_PASS;
         for (NodeLoad giver : live.stream()
-                .sorted(Comparator.comparingDouble(host -> -host.headroom.busy()))
+                .sorted(Comparator.comparingDouble(host -> -host.headroom.pressure()))
                 .toList()) {
             for (int given = 0; given < HANDOVERS_PER_NODE && left > 0; given++, left--) {
                 HandOver next = forHeadroom(giver);
@@ -102,9 +98,9 @@ final class LeaderBalancer {
 
     /** The bucket that has been in place for longest goes first, so a hot one is not passed on and on. */
     private @Nullable HandOver forHeadroom(NodeLoad giver) {
-        if (giver.headroom.busy() <= BUSY
+        if (!giver.headroom.isShort()
                 || giver.handingOver > giver.leaders * MOST_PENDING
-                || !anyNear(giver, host -> hasMoreHeadroom(host, giver, 0))) {
+                || !anyNear(giver, host -> canHelp(host, 0))) {
             return null;
         }
         HandOver best = null;
@@ -113,7 +109,7 @@ final class LeaderBalancer {
             if (giver.leaderShare - share >= LEAST_SHARE * meanShare
                     && (best == null || placement.getVersion() < best.placement.getVersion())) {
                 best = plan.hosts(placement).stream()
-                        .filter(host -> hasMoreHeadroom(host, giver, share))
+                        .filter(host -> canHelp(host, share))
                         .min(LEAST_LOADED_FIRST)
                         .map(taker -> new HandOver(placement, taker))
                         .orElse(best);
@@ -122,10 +118,8 @@ final class LeaderBalancer {
         return best;
     }
 
-    private static boolean hasMoreHeadroom(NodeLoad taker, NodeLoad giver, double share) {
-        return mayTake(taker)
-                && !taker.warming
-                && taker.headroom.busyWith(share) + MARGIN < giver.headroom.busyWith(-share);
+    private boolean canHelp(NodeLoad taker, double share) {
+        return isCalm(taker, share) && !taker.warming && taker.leaderShare + share <= MOST_SHARE * meanShare;
     }
 
     /** Not of what a slow node has lent, which will soon go back or move for good. */
@@ -149,11 +143,7 @@ final class LeaderBalancer {
     }
 
     private static boolean isCalm(NodeLoad taker, double share) {
-        return mayTake(taker) && taker.headroom.busyWith(share) < CALM;
-    }
-
-    private static boolean mayTake(NodeLoad taker) {
-        return taker.fit() && !taker.overloaded && taker.share > 0 && taker.headroom.isKnown();
+        return taker.fit() && !taker.overloaded && taker.headroom.hasRoomFor(share);
     }
 
     private boolean over(NodeLoad host) {

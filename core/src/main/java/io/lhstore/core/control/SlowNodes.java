@@ -148,14 +148,15 @@ final class SlowNodes {
                         node.host.handingOver > 0 && now - node.relievedAt < WINDOWS_FOR_RELIEF * windowMillis;
                 continue;
             }
-            int points = hopeless && !node.host.isSlow() ? -1 : points(node, limit);
+            boolean swamped = loaded && node.window.busy() > SATURATED;
+            int points = hopeless && !node.host.isSlow() ? -1 : points(node, limit, swamped);
             node.score = Math.clamp(node.score + points, 0, SLOW_SCORE);
             if (node.score < SLOW_SCORE) {
                 continue;
             }
             if (node.host.isSlow()) {
                 keepAside(node);
-            } else if (loaded && node.window.busy() > SATURATED && !node.host.overloaded && node.host.leaders > 0) {
+            } else if (swamped && !node.host.overloaded && node.host.leaders > 0) {
                 relieve(node);
             } else if (count(NodeLoad::isSlow) < mostOf(count(_ -> true))) {
                 setAside(node);
@@ -172,12 +173,13 @@ final class SlowNodes {
         return node.window.stalledMillis > windowMillis / 8;
     }
 
-    private int points(Case node, double limit) {
+    private int points(Case node, double limit, boolean swamped) {
         if (node.lateness() <= limit) {
             return -1;
         }
-        // No single pause counts for much in the stalled time, so two such windows are proof enough.
-        if (node.window.stalledMillis > windowMillis / 3) {
+        // No single pause counts for much in the stalled time, so two such windows are proof enough. But the long
+        // turns of a sound node in a burst of work count as stalls too.
+        if (node.window.stalledMillis > windowMillis / 3 && (!swamped || node.lateness() > 4 * limit)) {
             return SLOW_SCORE / 2;
         }
         return node.lateness() > 2 * limit || node.window.lossMillis() > limit ? BAD_WINDOW : 1;
