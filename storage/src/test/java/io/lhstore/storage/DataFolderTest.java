@@ -168,15 +168,16 @@ class DataFolderTest {
         checkContents();
     }
 
-    @Test
-    void marksAFolderOfFormat1SoThatItsOldReleaseRefusesIt() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void marksAnOlderFolderSoThatItsOldReleaseRefusesIt(int version) throws IOException {
         fill();
         Path format = files("FORMAT").getFirst();
         String current = Files.readString(format);
-        Files.writeString(format, current.replace("format 2", "format 1"));
+        Files.writeString(format, current.replace("format 3", "format " + version));
         Files.writeString(format.resolveSibling("FORMAT.new"), "left by a crash");
         checkContents();
-        assertThat(format).hasContent(current).content().startsWith("lhstore data format 2\n");
+        assertThat(format).hasContent(current).content().startsWith("lhstore data format 3\n");
     }
 
     private void assertRefused(String cause) {
