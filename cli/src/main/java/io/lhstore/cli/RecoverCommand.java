@@ -124,7 +124,7 @@ final class RecoverCommand implements Callable<Integer> {
                 .filter(loss -> loss.survivor() == 0 && Groups.isBucket(loss.group()))
                 .map(loss -> Range.of(loss.group(), loss.level()))
                 .toList();
-        if (backup != null && !plan.hasBegun()) {
+        if (backup != null && !plan.hasBegun() && !bare.isEmpty()) {
             Refill.check(store, backup, skipUnavailable, bare);
         }
         print(plan.losses());

@@ -180,6 +180,10 @@ final class Cluster {
         return others >= layout.parameters().getReplicas() && spared.add(host);
     }
 
+    boolean isSpared(Host host) {
+        return spared.contains(host);
+    }
+
     List<Host> hosts() {
         return List.copyOf(hosts);
     }

@@ -31,6 +31,7 @@ final class Programs {
     private final List<Program> writers = new ArrayList<>();
     private final List<Program> readers = new ArrayList<>();
     private int values;
+    private boolean lossy;
 
     Programs(Dice dice, int rows) {
         this.dice = dice;
@@ -61,6 +62,11 @@ final class Programs {
         for (int weight = dice.oneOf(0, 1, 2, 6); weight > 0; weight--) {
             mix.add(program);
         }
+    }
+
+    /** A recovery may lose one half of a transfer. */
+    void expectLosses() {
+        lossy = true;
     }
 
     Program writer() {
@@ -118,7 +124,7 @@ final class Programs {
     /** A check that owes nothing to the history checker. */
     private void checkBalance(Map<String, String> balances) {
         Violation.unless(
-                balances.values().stream().mapToLong(Programs::balance).sum() == 0,
+                lossy || balances.values().stream().mapToLong(Programs::balance).sum() == 0,
                 () -> "the accounts don't add up to 0: " + balances);
     }
 

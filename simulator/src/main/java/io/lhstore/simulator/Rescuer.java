@@ -3,22 +3,29 @@ package io.lhstore.simulator;
 import static io.lhstore.simulator.world.World.MILLI;
 
 import io.lhstore.checker.History;
+import io.lhstore.client.StoreException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Casualty;
 import io.lhstore.client.admin.Loss;
 import io.lhstore.client.admin.Recovery;
+import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Options;
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.simulator.world.Violation;
+import io.lhstore.simulator.world.Wires;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +44,7 @@ final class Rescuer implements Recovery.Link {
     private final Cluster cluster;
     private final History history = new History();
     private final Client client;
+    private long killedAt = Long.MAX_VALUE;
 
     Rescuer(Cluster cluster) {
         this.cluster = cluster;
@@ -67,6 +75,29 @@ final class Rescuer implements Recovery.Link {
         casualties.addAll(done.casualties());
         cluster.world.count("groups rebuilt", rebuilt.size());
         casualties.forEach(casualty -> cluster.world.count("recovered transactions " + casualty.fate(), 1));
+    }
+
+    /** The command ends at its first wait after that time. */
+    void killAt(long time) {
+        killedAt = time;
+    }
+
+    boolean isAt(Wires.Port port) {
+        return client.port.equals(port);
+    }
+
+    /** As {@code recover --open-empty}. */
+    void openEmpty() {
+        RestorePlan.Builder plan = RestorePlan.newBuilder();
+        cluster.running().stream()
+                .flatMap(host -> host.inspect().getClosedList().stream())
+                .sorted(Comparator.comparing(KeyGap::getFirst, Long::compareUnsigned))
+                .forEach(plan::addRanges);
+        if (plan.getRangesCount() > 0) {
+            Restorer restorer = new Restorer(cluster, new History());
+            restorer.restore(SavedKeys.of("", 0, 1), plan, false, 0, () -> {});
+            cluster.world.await(Simulation.PATIENCE, restorer::unfinished);
+        }
     }
 
     /** Older commits may have been lost, but new ones must keep every promise. */
@@ -118,12 +149,20 @@ final class Rescuer implements Recovery.Link {
 
     @Override
     public Response ask(@Nullable String address, Request request) {
-        return finish(on(() -> client.engine.call(address, request, TIMEOUT_MILLIS)));
+        try {
+            return finish(on(() -> client.engine.call(address, request, TIMEOUT_MILLIS)));
+        } catch (CompletionException e) {
+            throw Engine.cause(e) instanceof StoreException failure ? failure : e;
+        }
     }
 
     @Override
     public void pause(long millis) {
         cluster.world.run(millis * MILLI);
+        if (cluster.world.now() > killedAt) {
+            cluster.world.count("recover commands killed", 1);
+            throw new UnavailableException("killed");
+        }
     }
 
     private <T> CompletableFuture<T> on(Supplier<CompletableFuture<T>> action) {

@@ -19,6 +19,7 @@ import java.util.Set;
  * @param faultGap the mean time between two faults
  * @param briefShare of the faults, those that end before anybody can notice
  * @param operationGap the mean time between two of the operator's actions
+ * @param disastrous whether a {@link Disaster} is the run's loss of disks
  */
 record Scenario(
         List<Role> nodes,
@@ -35,8 +36,10 @@ record Scenario(
         long faultGap,
         double briefShare,
         long operationGap,
-        boolean observed) {
+        boolean observed,
+        boolean disastrous) {
     private static final double OBSERVED_SHARE = 0.3;
+    private static final double DISASTER_SHARE = 0;
 
     /** The least that observers store for a transaction. The bucket size must allow for it, or the file has hundreds. */
     private static final long OBSERVER_BYTES = 20;
@@ -61,7 +64,7 @@ record Scenario(
         boolean observed = dice.chance(OBSERVED_SHARE);
         long finalBytes = Math.min(rows * 4L, transactions) * Programs.MEAN_ROW_BYTES
                 + (observed ? transactions * OBSERVER_BYTES : 0);
-        return new Scenario(
+        Scenario drawn = new Scenario(
                 nodes,
                 replicas,
                 dice.oneOf(1, 1, 1, 2, 3, 5),
@@ -76,7 +79,32 @@ record Scenario(
                 flurry ? dice.scaled(80 * MILLI, 600 * MILLI) : dice.scaled(300 * MILLI, 2 * SECOND),
                 flurry ? 0.9 : 0.4,
                 dice.scaled(SECOND, 10 * SECOND),
-                observed);
+                observed,
+                false);
+        return dice.chance(DISASTER_SHARE) ? drawn.withDisaster(dice) : drawn;
+    }
+
+    /** As a rule nothing is cleaned up, so that {@link LossCheck} has every version to go by. */
+    Scenario withDisaster(Dice dice) {
+        Set<Fault> others = EnumSet.of(Fault.CRASH);
+        faults.stream().filter(fault -> !DiskLoss.FAULTS.contains(fault)).forEach(others::add);
+        return new Scenario(
+                nodes,
+                replicas,
+                initialBuckets,
+                bucketBytes,
+                dice.chance(0.8) ? 100 * 3_600_000 : retentionMillis,
+                settings,
+                rows,
+                workers,
+                duration + 5 * SECOND,
+                transactions,
+                others,
+                faultGap,
+                briefShare,
+                operationGap,
+                false,
+                true);
     }
 
     /** Default timing, with the data scaled down so that a file of one bucket a node still splits. */
@@ -104,6 +132,7 @@ record Scenario(
                 SECOND / 2,
                 0.5,
                 5 * SECOND,
+                false,
                 false);
     }
 

@@ -17,6 +17,8 @@ import io.lhstore.simulator.world.Latency;
 import io.lhstore.simulator.world.Violation;
 import io.lhstore.simulator.world.Wires.Weather;
 import io.lhstore.simulator.world.World;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -91,6 +93,10 @@ public final class Simulation {
             cluster.wires.tap((from, to, frame) -> forbidTimeouts(frame));
         }
         cluster.wires.tap((from, to, frame) -> watchImpairments(frame));
+        if (scenario.disastrous()) {
+            playDisaster(workload, nemesis);
+            return;
+        }
         workload.start();
         Optional<Observing> observing =
                 scenario.observed() ? Optional.of(new Observing(cluster, scenario)) : Optional.empty();
@@ -138,6 +144,27 @@ public final class Simulation {
         }
     }
 
+    private void playDisaster(Workload workload, Nemesis nemesis) {
+        LossCheck losses = new LossCheck(
+                cluster, Collections.disjoint(scenario.faults(), EnumSet.of(Fault.CLOCK, Fault.DELUSION)));
+        workload.expectLosses();
+        workload.start();
+        nemesis.start();
+        Operator operator = new Operator(cluster, scenario);
+        operator.start();
+        world.after(scenario.duration(), nemesis::heal);
+        world.after(scenario.duration() + 5 * SECOND, workload::stop);
+        world.run(dice.nextLong(scenario.duration() / 2));
+        new Disaster(cluster).play();
+        world.run(scenario.duration());
+        workload.stop();
+        operator.keepRemovingTheDead();
+        world.await(PATIENCE, workload::unfinished);
+        serveAgain(new Rescuer(cluster));
+        losses.check();
+        cluster.hosts().forEach(Host::retire);
+    }
+
     /** The observers' check knows of no keys but those that transactions wrote. */
     private boolean restores() {
         return !scenario.observed() && !scenario.faults().contains(Fault.EMPTY_DISKS) && dice.chance(RESTORE_SHARE);
@@ -157,7 +184,12 @@ public final class Simulation {
     private void recover() {
         Rescuer rescuer = new Rescuer(cluster);
         rescuer.recover();
+        serveAgain(rescuer);
+    }
+
+    private void serveAgain(Rescuer rescuer) {
         awaitRest();
+        rescuer.openEmpty();
         rescuer.writeEverywhere();
         awaitRest();
     }

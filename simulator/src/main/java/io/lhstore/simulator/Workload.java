@@ -127,6 +127,11 @@ final class Workload {
         return client.loop::resume;
     }
 
+    /** {@link #check} then no longer applies. */
+    void expectLosses() {
+        programs.expectLosses();
+    }
+
     void stop() {
         stopped = true;
     }
