@@ -62,7 +62,8 @@ class HeadroomTest extends Script {
     void aMachineOfHalfTheSpeedLeadsLessUntilTheLoadEnds() {
         startWithOneAt(0.5);
         assertThat(busy(2).getFirst()).isGreaterThan(0.85);
-        busy(12);
+        // It ends up only just short of time, which takes long to show. Then it may take a few back.
+        busy(50);
 
         long transfers = counter("leader_transfers");
         Host control = leader(Groups.CONTROL);
