@@ -172,7 +172,9 @@ public final class RowWriter {
         long bound = commitBounds[boundOf(key)];
         commitBounds[boundOf(key)] = Math.max(bound, version.commit());
         // A version that is written again must not hide the later ones that are already there.
-        if (knownStored || (version.commit() <= bound && isStored(version))) {
+        // One at the bound has no later one, which spares a lookup to the keys of a restore, who share their commit.
+        boolean mayHide = version.commit() < bound || (version.commit() == bound && version.value() == null);
+        if (knownStored || (mayHide && isStored(version))) {
             return;
         }
         if (watched != null) {
