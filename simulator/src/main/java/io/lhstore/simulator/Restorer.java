@@ -120,8 +120,7 @@ final class Restorer {
         List<Object> key = List.of(name, job.getRound(), job.getTries());
         if (tries.add(key)) {
             Client client = process(name);
-            SavedKeys backup =
-                    Objects.requireNonNull(backups.get(job.getRestore().getUrl()));
+            SavedKeys backup = Objects.requireNonNull(backup(job.getRestore()));
             attempt(client, () -> new RestoreCarrier(client, dice, job, backup, alive).run(), () -> tries.remove(key));
         }
     }
@@ -143,6 +142,10 @@ final class Restorer {
         });
     }
 
+    private SavedKeys backup(RestorePlan plan) {
+        return Objects.requireNonNull(backups.get(plan.getUrl()));
+    }
+
     private Client process(String name) {
         return processes.computeIfAbsent(name, _ -> new Client(cluster, history, name + "-restore", Options.DEFAULT));
     }
@@ -155,8 +158,7 @@ final class Restorer {
             if (plan.getPhase() == RestorePlan.Phase.OPENING
                     && Restorations.isWhole(plan)
                     && recorded.add(job.getId())) {
-                history.restored(
-                        Objects.requireNonNull(backups.get(plan.getUrl())).values(), plan.getTimestamp());
+                history.restored(Objects.requireNonNull(backup(plan)).values(), plan.getTimestamp());
             }
         }
     }

@@ -9,23 +9,29 @@ import io.lhstore.client.RefusedException;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Restorations;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.JobProgress;
+import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.RestorePlan.Phase;
 import io.lhstore.simulator.world.Host;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore against what goes on around it. Where a test does the loading itself, the history hears nothing of it. */
 class RestoreFaultsTest extends Script {
@@ -185,6 +191,91 @@ class RestoreFaultsTest extends Script {
         carrier.start();
     }
 
+    @ParameterizedTest(name = "the survivor had closed: {0}")
+    @ValueSource(booleans = {false, true})
+    void aBucketThatARecoverySetsBackStartsTheRestoreOver(boolean closed) {
+        controlNodes = 3;
+        start(3, 1);
+        Host survivor = followers(0).getLast();
+        if (closed) {
+            loading();
+        }
+        Hold<RaftMessage> entries =
+                hold(RaftMessage.class, message -> message.getGroup() == 0).to(survivor.port());
+        ClusterJob first = loading();
+        send(load(first, a));
+        List<Host> doomed = holders(0);
+        doomed.remove(survivor);
+        doomed.forEach(Script::restartEmpty);
+        entries.stopCatching();
+        seconds(5);
+        new Rescuer(cluster).recover();
+
+        ClusterJob second = reach(
+                now -> now.getRound() > first.getRound() && now.getRestore().getPhase() == Phase.LOADING);
+        send(load(second, a));
+        assertThat(finish(second).getState()).isEqualTo(State.DONE);
+        assertThat(value(a, timestamp())).isEqualTo("loaded");
+    }
+
+    @Test
+    void aRangeThatAwaitsItsDataTakesNoWriteUntilItIsRefilled() {
+        RestorePlan refill = loseBucketZero().setUrl("backup").build();
+        assertThat(await(ask(leader(0), prewrite(a, timestamp(), a, "1"))).getCode())
+                .isEqualTo(Code.RETRY);
+        ClusterJob abandoned = loading(refill);
+        send(load(abandoned, a, "stale"));
+        order(abandoned, JobOrder.newBuilder().setAbandon(true));
+        reach(now -> now.getState() == State.ABANDONED);
+        assertThat(await(ask(leader(0), getAt(a, timestamp()))).getDetail()).contains("lost its data");
+
+        ClusterJob job = loading(refill);
+        send(load(job, a));
+        assertThat(await(ask(leader(0), getAt(a, timestamp()))).getCode()).isEqualTo(Code.RETRY);
+        put(b, "served meanwhile");
+        finish(job);
+        assertThat(value(a, timestamp())).isEqualTo("loaded");
+    }
+
+    @Test
+    void aRangeThatWasOpenedEmptyIsNotRefilled() {
+        RestorePlan.Builder range = loseBucketZero();
+        submit(range.build());
+        reach(now -> now.getState() == State.DONE);
+        assertThat(get(a)).isNull();
+
+        long late = submit(range.setUrl("backup").build()).getId();
+        ClusterJob end = reach(now -> now.getId() == late && now.getRestore().getPhase() != Phase.CLOSING);
+        assertThat(end.getFailure()).contains("has been opened");
+        assertThat(get(a)).isNull();
+    }
+
+    private RestorePlan.Builder loseBucketZero() {
+        controlNodes = 3;
+        replicas = 1;
+        start(2, 2);
+        restartEmpty(leader(0));
+        seconds(5);
+        new Rescuer(cluster).recover();
+        awaitRest();
+        return RestorePlan.newBuilder()
+                .addRanges(KeyGap.newBuilder().setLast(Range.of(0, 1).last()));
+    }
+
+    private List<Host> holders(int bucket) {
+        return new ArrayList<>(
+                cluster.layout.replicas(bucket).stream().map(cluster::host).toList());
+    }
+
+    private ClusterJob submit(RestorePlan plan) {
+        ClusterJob newest = order(ClusterJob.getDefaultInstance(), JobOrder.newBuilder());
+        return order(
+                newest == null ? ClusterJob.getDefaultInstance() : newest,
+                JobOrder.newBuilder()
+                        .setSubmit(ClusterJob.newBuilder().setAttended(true).setRestore(plan)));
+    }
+
+    /** As the first command of the cluster sends it. */
     private ClusterJob submit() {
         return order(
                 ClusterJob.getDefaultInstance(),
@@ -193,7 +284,11 @@ class RestoreFaultsTest extends Script {
     }
 
     private ClusterJob loading() {
-        submit();
+        return loading(PLAN);
+    }
+
+    private ClusterJob loading(RestorePlan plan) {
+        submit(plan);
         ClusterJob job = reach(now -> now.getRestore().getPhase() == Phase.LOADING);
         world.run(500 * MILLI);
         return job;

@@ -38,17 +38,16 @@ public final class Availability {
 
     /** Returns whether the rows must go. None of their versions and markers is above {@code newest}. */
     boolean take(RestoreStep next, long newest) {
-        boolean clears = step.getLoaded() && next.getKind() != Kind.OPENED;
+        boolean spoiled = next.getKind() == Kind.SPOILED;
+        boolean clears = spoiled || (step.getLoaded() && next.getKind() != Kind.OPENED);
         if (clears) {
             horizon = Math.max(horizon, newest + 1);
         }
         if (next.getKind() == Kind.OPENED) {
             awaiting = false;
             horizon = Math.max(horizon, next.getTimestamp() + 1);
-        } else if (next.getKind() == Kind.SPOILED) {
-            awaiting = isClosed();
         }
-        awaiting |= next.getLost();
+        awaiting |= spoiled || next.getLost();
         step = next;
         return clears;
     }

@@ -46,6 +46,11 @@ final class Restoring {
         this.gate = gate;
         availability = bucket.availability();
         context = tenure.context();
+        ClusterJob job = Restorations.running(context.layout.jobs());
+        if (job != null && due(job) == Kind.SPOILED) {
+            // A recovery may have set it back to before it was closed.
+            gate.shut();
+        }
     }
 
     boolean isIdle() {
