@@ -23,7 +23,7 @@ final class Refill {
     static List<Range> run(Store store, @Nullable String backup, boolean openEmpty, boolean skipUnavailable) {
         Restores restores = store.admin().restores();
         if (backup != null) {
-            for (List<Range> ranges; !(ranges = restores.awaiting()).isEmpty(); ) {
+            for (List<Range> ranges = restores.awaiting(); !ranges.isEmpty(); ranges = restores.awaiting()) {
                 fill(store, backup, skipUnavailable, ranges);
             }
         } else if (openEmpty) {

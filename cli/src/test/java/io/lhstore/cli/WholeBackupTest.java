@@ -133,7 +133,7 @@ class WholeBackupTest {
             String[] lines = cli.run("scan").ok().split("\n");
             assertThat(lines).hasSize(3);
             for (int i = 0; i < lines.length; i++) {
-                String[] key = lines[i].split("\t");
+                String[] key = lines[i].split("\t", -1);
                 assertThat(cli.run("scan", "--after-row", key[0], "--after-column", key[1])
                                 .ok()
                                 .lines())

@@ -492,7 +492,7 @@ class RecoveryFaultsTest extends Script {
         send(prewrite(key, start, key, "overruled"));
         long commit = timestamp();
         Runnable reconnect = isolate(survivor.port());
-        var unused = ask(survivor, commit(key, start, commit));
+        var _ = ask(survivor, commit(key, start, commit));
         assertThat(send(check(key, start)).getCode()).isEqualTo(Code.ROLLED_BACK);
         doomed.forEach(Host::destroy);
         reconnect.run();
@@ -511,7 +511,7 @@ class RecoveryFaultsTest extends Script {
         List.of(primary, other).forEach(key -> send(prewrite(key, start, primary, "v")));
         long commit = timestamp();
         Runnable reconnect = isolate(survivor.port());
-        var unused = List.of(
+        var _ = List.of(
                 ask(survivor, check(primary, start)), ask(survivor, prewrite(primary, rival, primary, "rival")));
         Request.Builder renew = request(primary, start).setRenew(Request.Renew.getDefaultInstance());
         send(renew);
