@@ -154,9 +154,6 @@ final class Checkpoints {
                 context.raiseSafePoint(record.getSafePoint());
             } else {
                 replicas.replay(record);
-                if (record.getSalvage()) {
-                    replicas.obtain(record.getGroup()).salvageLog();
-                }
             }
         }
         replayedSequence = batch.getSequence();

@@ -198,7 +198,7 @@ public final class Replica {
     }
 
     /** Only for a group that is about to be rebuilt: no quorum has said that all of it is committed. */
-    public void salvageLog() {
+    void salvageLog() {
         if (machine == null) {
             return;
         }

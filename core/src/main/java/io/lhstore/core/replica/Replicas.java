@@ -313,8 +313,8 @@ public final class Replicas {
             case INSTALLED -> replica.install(record.getInstalled());
             case DISCARD -> replica.discard();
             case EMPTIED -> replica.setEmptied(record.getEmptied());
-            // The caller salvages the log, once the replica has advanced to this record.
-            case SALVAGE, CHANGE_NOT_SET -> {}
+            case SALVAGE -> replica.salvageLog();
+            case CHANGE_NOT_SET -> {}
             case TABLE, SAFE_POINT, LINEAGE, START, HIGH_WATER ->
                 throw new IllegalArgumentException("not about a replica");
         }
