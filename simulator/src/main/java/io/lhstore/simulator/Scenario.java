@@ -39,6 +39,9 @@ record Scenario(
         boolean observed,
         boolean disastrous) {
     private static final double OBSERVED_SHARE = 0.3;
+    /** These have hundreds of buckets, which the balancer must bring to rest. */
+    private static final double LARGE_FILE_SHARE = 0.02;
+
     private static final double DISASTER_SHARE = 0;
 
     /** The least that observers store for a transaction. The bucket size must allow for it, or the file has hundreds. */
@@ -68,7 +71,7 @@ record Scenario(
                 nodes,
                 replicas,
                 dice.oneOf(1, 1, 1, 2, 3, 5),
-                finalBytes / dice.scaled(2, 14),
+                Math.max(1, finalBytes / (dice.chance(LARGE_FILE_SHARE) ? dice.scaled(50, 150) : dice.scaled(2, 14))),
                 dice.oneOf(0, 300, 1500, 5000, 600_000),
                 drawSettings(dice, faults),
                 rows,

@@ -31,6 +31,11 @@ public final class Simulation {
     /** How long a healed cluster may take over each thing that is demanded of it. */
     static final long PATIENCE = 60 * SECOND;
 
+    /** In a larger file, a drain may have to move every bucket, and a node sends only one or two at a time. */
+    private static final int SMALL_FILE = 100;
+
+    private static final long PATIENCE_PER_BUCKET = SECOND;
+
     private static final double RESTORE_SHARE = 0.25;
 
     /** Two runs of a seed have the same digest. */
@@ -218,6 +223,7 @@ public final class Simulation {
     }
 
     private void awaitRest() {
-        world.await(PATIENCE, () -> new Health(cluster).unrest());
+        long forMoves = Math.max(0, cluster.layout.buckets() - SMALL_FILE) * PATIENCE_PER_BUCKET;
+        world.await(PATIENCE + forMoves, () -> new Health(cluster).unrest());
     }
 }
