@@ -1,5 +1,7 @@
 # What 50,000 seeds found after many changes at once
 
+[Moves that settle](moves-that-settle.md) cures the two failures that are left open here, and brings back seeds with large files.
+
 ## The problem
 
 Leases, resting groups, observers, recovery and log tails on disk were written side by side, and each passed a few thousand seeds.

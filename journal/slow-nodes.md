@@ -1,5 +1,7 @@
 # Slow and flapping nodes
 
+[Leaders by headroom](headroom.md) supersedes how leaders leave, the rate of probes, the count of resends, and how many nodes may be slow.
+
 ## The problem
 
 A transaction touches about seven leaders and waits for the slowest. In the design study, one node of five that ran a fifth of

@@ -38,3 +38,28 @@ file stops after one level, stays there across a failover, and goes on once that
 
 A node that can send reports but hears no answers stops all planned changes, though not repair, until that is mended or
 it is stopped.
+
+## Slow nodes broke it
+
+On 150 machines with no fault, 200 requests were refused for needing a third forward (design-study figure). A node that was set aside
+handed its buckets to its heirs, and the table went on naming it. So a stale request had no forward to spare for as long as that lasted: one to the
+slow node, and one to the heir. The fence allows any one further change, such as a move, and that made three. The heir could also hand
+the bucket straight back, if it had not yet heard of the mark.
+
+The seeds missed it, because they check forwards only without faults, and count a false mark as a fault. One marked node of 12 with 64 buckets
+did not show it either. `PlannedChangesTest` marks two of 20 with 256 buckets while six join, and sends every request to a random node: 10
+refusals before, and none after.
+
+| option | verdict |
+|---|---|
+| Forwarders skip a marked node | They can't know the heir, so the request still takes two. |
+| The first forwarder tries again after a refusal | A third forward under another name. |
+| A leader warns its followers, and waits for their last forwards before it hands over | It would cover restarts too, but adds a round to every hand-over and a wait on locks. Not built. |
+| **The control group gives each of the node's buckets a target** | Built. The old objection was that the fence waits for the slow node. But it holds only entries that have just changed, so nearly all go in the same change as the mark. |
+
+Three smaller rules keep a forward in hand. A move is finished even if its new leader has become slow. A bucket that is reported by another node
+than its preferred leader is not balanced until it is back. And a client forgets a bucket's leader when its entry has changed, so that it does not
+keep asking the node that was relieved.
+
+A node that stops, flaps, or has a full or stuck disk still hands over outside the fence, as an election does. Those are faults, and a planned restart is
+one too: it may cost a refusal and a retry.
