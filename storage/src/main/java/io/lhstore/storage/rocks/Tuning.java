@@ -48,6 +48,9 @@ public final class Tuning implements AutoCloseable {
 
     private static final long DELETED_BYTES_PER_STEP = 8 << 20;
 
+    /** Tables that wait to be deleted may take this share of the free space. More are deleted at once. */
+    private static final int FREE_PER_UNDELETED = 8;
+
     /** Two stages with their tables, the batch of a drain, two memtables, and the buffers of flushes and compactions. */
     private static final int STAGES_OF_MEMORY = 7;
 
@@ -134,6 +137,7 @@ public final class Tuning implements AutoCloseable {
     void limitCompactionsTo(long freeBytes) {
         files.setMaxAllowedSpaceUsage(files.getTotalSize() + freeBytes + OUT_OF_REACH_BYTES);
         files.setCompactionBufferSize(OUT_OF_REACH_BYTES + freeBytes - roomForCompactions(freeBytes));
+        files.setMaxTrashDBRatio((double) freeBytes / FREE_PER_UNDELETED / (double) (files.getTotalSize() + 1));
     }
 
     /** The rest is for flushes. Compactions always get a share, since they are what frees space. */
