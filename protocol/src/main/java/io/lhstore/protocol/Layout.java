@@ -40,6 +40,7 @@ public final class Layout {
     private long recoveryVersion;
 
     private Placements placements = new Placements(1);
+    private Excused excused = Excused.NONE;
     private final Map<Long, Table> deltas = new HashMap<>();
 
     /** Returns false, and changes nothing, if the table is not newer or starts after this version. */
@@ -60,6 +61,7 @@ public final class Layout {
                 .clearPlacements()
                 .clearPackedPlacements()
                 .build();
+        excused = table.getExcusal().equals(excused.excusal()) ? excused : new Excused(table.getExcusal());
         deltas.clear();
         if (table.hasRecovery()) {
             recovery = table.getRecovery();
@@ -143,6 +145,10 @@ public final class Layout {
 
     public ObserverSet observers() {
         return header.getObservers();
+    }
+
+    public Excused excused() {
+        return excused;
     }
 
     public long fence() {

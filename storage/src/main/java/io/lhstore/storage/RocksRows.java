@@ -69,6 +69,8 @@ final class RocksRows implements Rows, AutoCloseable {
     /** Guarded by {@link #exports}. */
     private long safePoint;
 
+    private volatile long commitsFrom;
+
     private RocksRows(Database database, Path folder, Disk disk) throws RocksDBException {
         this.disk = disk;
         this.database = database;
@@ -159,7 +161,7 @@ final class RocksRows implements Rows, AutoCloseable {
             if (next != null && next.start() == start) {
                 return next.commit();
             }
-            return reader.hasMarker(key, start) ? ROLLED_BACK : NO_OUTCOME;
+            return reader.markedOutcome(key, start);
         });
     }
 
@@ -185,10 +187,24 @@ final class RocksRows implements Rows, AutoCloseable {
 
     @Override
     public Export export(Range range) {
+        return export(range, false);
+    }
+
+    @Override
+    public Export commits(Range range) {
+        return export(range, true);
+    }
+
+    @Override
+    public void keepCommitsFrom(long start) {
+        commitsFrom = start;
+    }
+
+    private Export export(Range range, boolean commitsOnly) {
         return database.call(() -> {
             synchronized (exports) {
-                RangeExport export =
-                        new RangeExport(database, reader, values, range, writer.pin(), safePoint, exports::remove);
+                RangeExport export = new RangeExport(
+                        database, reader, values, range, writer.pin(), safePoint, commitsOnly, exports::remove);
                 exports.add(export);
                 return export;
             }
@@ -217,7 +233,7 @@ final class RocksRows implements Rows, AutoCloseable {
             if (writer.flushedStamp() < Math.min(safePoint, writer.stamp())) {
                 writer.flush();
             }
-            collector.sweepNotes(safePoint);
+            collector.sweepNotes(safePoint, commitsFrom);
         });
     }
 

@@ -45,6 +45,7 @@ class RowsModelTest {
                     versions.computeIfAbsent(version.key(), _ -> new TreeMap<>())
                             .put(version.commit(), version);
                 case RollbackMarker marker -> markers.add(marker);
+                case RowChange.CommitMarker _ -> throw new AssertionError("the model makes none");
                 case Clear(Range range) -> {
                     versions.keySet().removeIf(key -> range.contains(Keys.position(key)));
                     markers.removeIf(marker -> range.contains(Keys.position(marker.key())));

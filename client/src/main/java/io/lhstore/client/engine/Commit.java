@@ -55,6 +55,9 @@ final class Commit {
     /** No key that is locked so far was read at a higher snapshot. */
     private long highestRead;
 
+    /** The lowest that a prewrite's answer has given. */
+    private long excusal = Long.MAX_VALUE;
+
     /** The keys whose leaders are in no hurry for their commits. */
     private final BitSet mayLinger = new BitSet();
 
@@ -159,6 +162,7 @@ final class Commit {
                 // A leader that can't tell says nothing.
                 highestRead =
                         Math.max(highestRead, response.getTimestamp() == 0 ? Long.MAX_VALUE : response.getTimestamp());
+                excusal = Math.min(excusal, response.getExcusal());
                 mayLinger.set(index, response.getMayLinger());
                 yield null;
             }
@@ -209,7 +213,7 @@ final class Commit {
             return;
         }
         engine.calls.start(
-                Engine.request(key(0), start).setCommit(decision),
+                Engine.request(key(0), start).setCommit(decision.setExcusal(excusal)),
                 deadline,
                 response -> {
                     switch (response.getCode()) {

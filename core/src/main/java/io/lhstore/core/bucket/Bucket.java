@@ -10,6 +10,7 @@ import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Messages;
 import io.lhstore.core.runtime.SharedRows;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.BucketState;
@@ -114,12 +115,19 @@ public final class Bucket implements Machine {
         return doubt;
     }
 
-    /** No lock that started below this exists, or ever will. */
-    public long clean() {
+    /** No lock that started below this exists, or ever will, but for those whose primaries that table excuses. */
+    public long clean(Layout table) {
         if (clean < fence && locks.values().stream().allMatch(lock -> lock.getStart() >= fence)) {
             clean = fence;
         }
-        return clean;
+        // A later round may excuse fewer.
+        long round = Math.min(fence, table.fence());
+        return clean < round
+                        && locks.values().stream()
+                                .allMatch(lock -> lock.getStart() >= round
+                                        || table.excused().contains(Keys.position(lock.getPrimary())))
+                ? round
+                : clean;
     }
 
     /** No leader so far may answer reads further than this above a timestamp that was issued before it was deposed. */
@@ -234,8 +242,11 @@ public final class Bucket implements Machine {
             throw new IllegalStateException("a transaction in bucket " + number + " commits before its start");
         }
         newest = Math.max(newest, commit.commit());
-        rows.change(new RowChange.Version(
-                lock.getKey(), lock.getStart(), commit.commit(), lock.hasValue() ? lock.getValue() : null));
+        ByteString value = lock.hasValue() ? lock.getValue() : null;
+        rows.commit(
+                new RowChange.Version(lock.getKey(), lock.getStart(), commit.commit(), value),
+                lock.getPrimary(),
+                commit.excusal());
         listener.committed(lock.getKey(), lock.getStart(), commit.commit());
     }
 

@@ -18,7 +18,7 @@ public sealed interface BucketCommand {
     record Lock(Command lock) implements BucketCommand {}
 
     /** The value of the lock with this number becomes a version. */
-    record Commit(long lock, long commit) implements BucketCommand {}
+    record Commit(long lock, long commit, long excusal) implements BucketCommand {}
 
     /** Leaves a marker. {@code lock} is 0 if the transaction has none on the key. */
     record Rollback(ByteString key, long start, long lock) implements BucketCommand {}
@@ -46,7 +46,7 @@ public sealed interface BucketCommand {
     static BucketCommand decode(Command command) {
         return switch (command.getKind()) {
             case LOCK -> new Lock(command);
-            case COMMIT -> new Commit(command.getLock(), command.getCommit());
+            case COMMIT -> new Commit(command.getLock(), command.getCommit(), command.getExcusal());
             case ROLLBACK -> new Rollback(command.getKey(), command.getStart(), command.getLock());
             case LOAD ->
                 new Load(new RowChange.Version(
@@ -69,8 +69,12 @@ public sealed interface BucketCommand {
     default Command encode() {
         return switch (this) {
             case Lock(Command lock) -> lock;
-            case Commit(long lock, long commit) ->
-                of(Kind.COMMIT).setLock(lock).setCommit(commit).build();
+            case Commit(long lock, long commit, long excusal) ->
+                of(Kind.COMMIT)
+                        .setLock(lock)
+                        .setCommit(commit)
+                        .setExcusal(excusal)
+                        .build();
             case Rollback(ByteString key, long start, long lock) ->
                 of(Kind.ROLLBACK).setKey(key).setStart(start).setLock(lock).build();
             case Load(RowChange.Version version) ->

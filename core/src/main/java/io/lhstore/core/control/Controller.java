@@ -171,7 +171,7 @@ public final class Controller {
             place();
         }
         safePoint.hearCollectable(holds.limit(collectable));
-        safePoint.advance(plan.bucketCount(), now);
+        safePoint.advance(plan, now);
         holdups.review(isOracleSilent());
         return delta();
     }
@@ -204,6 +204,7 @@ public final class Controller {
                 && reconfiguration.parameters().equals(layout.parameters())
                 && featureLevel == layout.featureLevel()
                 && catalog.observers().equals(layout.observers())
+                && safePoint.excuses.excusal().equals(layout.excused().excusal())
                 && safePoint.fence() == layout.fence()
                 && safePoint.safe() == layout.safePoint()) {
             return null;
@@ -214,6 +215,7 @@ public final class Controller {
                 .setBuckets(plan.image())
                 .setFeatureLevel(featureLevel)
                 .setObservers(catalog.observers())
+                .setExcusal(safePoint.excuses.excusal())
                 .setFence(safePoint.fence())
                 .setSafePoint(safePoint.safe())
                 .setParameters(reconfiguration.parameters())

@@ -13,9 +13,10 @@ final class SafePoint {
     /** Each bucket reports each round, and this keeps those reports to a few percent of the controller's core. */
     private static final int BUCKETS_PER_MILLI = 25;
 
+    final Excuses excuses;
     private final Layout layout;
     private final long shortestRoundMillis;
-    /** The table's buckets, at the table's levels, that are clean at the fence. They never overlap. */
+    /** The table's buckets, at the table's levels, that are clean at the fence or excused. They never overlap. */
     private final BitSet clean = new BitSet();
 
     private int cleanCount;
@@ -29,6 +30,8 @@ final class SafePoint {
         safe = layout.safePoint();
         this.layout = layout;
         shortestRoundMillis = settings.get(Setting.FENCE_MILLIS);
+        excuses = new Excuses(layout, settings);
+        excuses.buckets().forEach(this::mark);
     }
 
     /** A round costs every bucket a log entry, so it is only as frequent as the retention time makes worthwhile. */
@@ -46,6 +49,7 @@ final class SafePoint {
 
     /** A fact from a deeper level than the table's speaks for only a part of the entry's range. */
     void hear(GroupFact fact, Placement placement) {
+        excuses.hear(fact.getGroup());
         if (fact.getClean() >= fence && fact.getLevel() <= placement.getLevel()) {
             mark(fact.getGroup());
         }
@@ -64,15 +68,21 @@ final class SafePoint {
         }
     }
 
-    void advance(int bucketCount, long now) {
-        if (cleanCount == bucketCount) {
+    void advance(Plan plan, long now) {
+        if (safe < fence && excuses.excuseSilent(plan, clean, safe, now)) {
+            excuses.buckets().forEach(this::mark);
+        }
+        if (safe < fence && cleanCount == plan.bucketCount()) {
             safe = fence;
+            excuses.roundEnded();
         }
         if (safe == fence && collectable > fence && now - raisedAt >= roundMillis()) {
             fence = collectable;
             raisedAt = now;
             clean.clear();
             cleanCount = 0;
+            excuses.recallHeard();
+            excuses.buckets().forEach(this::mark);
         }
     }
 

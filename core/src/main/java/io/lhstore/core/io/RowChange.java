@@ -20,6 +20,9 @@ public sealed interface RowChange {
     /** The transaction that started then was rolled back on this key. */
     record RollbackMarker(ByteString key, long start) implements RowChange {}
 
+    /** The transaction that started then committed on this key. It outlasts the version: see {@link Rows#keepCommitsFrom}. */
+    record CommitMarker(ByteString key, long start, long commit) implements RowChange {}
+
     /** Removes every version and marker in the range. It may be filled again, with older versions too. */
     record Clear(Range range) implements RowChange {}
 

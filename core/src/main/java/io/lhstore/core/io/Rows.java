@@ -67,7 +67,7 @@ public interface Rows {
     @Nullable
     Answer readAtOnce(ByteString key, long before);
 
-    /** The commit timestamp of the version with this start, or {@link #ROLLED_BACK}, or {@link #NO_OUTCOME}. */
+    /** The commit timestamp of the version or commit marker with this start, or {@link #ROLLED_BACK}, or {@link #NO_OUTCOME}. */
     long outcome(ByteString key, long start);
 
     /**
@@ -100,8 +100,14 @@ public interface Rows {
 
     Export export(Range range);
 
+    /** Like {@link #export}, but it has only a commit marker for each version, and reads no large value. */
+    Export commits(Range range);
+
+    /** {@link #collect} may remove the commit markers that started below this. Until the first call, it removes none. */
+    void keepCommitsFrom(long start);
+
     /**
-     * Nothing below the safe point will be read or asked for again: markers that started below it may go, and so may
+     * Nothing below the safe point will be read or asked for again: rollback markers that started below it may go, and so may
      * a version once a later one is below it, and a deletion below it. Does a bounded amount of that work. Called
      * several times a second, one call at a time.
      */

@@ -247,7 +247,7 @@ final class Reporter {
                 .setConfiguration(applied.getConfiguration())
                 .setConfigIndex(applied.getConfigurationIndex())
                 .setBytes(replica.bytes())
-                .setClean(machine instanceof Bucket bucket ? bucket.clean() : 0)
+                .setClean(machine instanceof Bucket bucket ? bucket.clean(context.layout) : 0)
                 .build();
     }
 

@@ -17,6 +17,7 @@ final class Upkeep {
     private final Context context;
     private final Replicas replicas;
     private final Log log;
+    private final CommitKeeper keeper;
     private final Period period;
     private int rounds;
     private boolean collecting;
@@ -26,6 +27,7 @@ final class Upkeep {
         this.context = context;
         this.replicas = replicas;
         this.log = log;
+        keeper = new CommitKeeper(context);
         period = context.every(Setting.REPORT_MILLIS);
         context.disk.observeFreeSpace(log.freeBytes());
     }
@@ -35,7 +37,8 @@ final class Upkeep {
         if (!period.isDue()) {
             return;
         }
-        if (!collecting && context.safePoint() > 0) {
+        keeper.tick();
+        if (!collecting && keeper.collectable() > 0) {
             collect();
         }
         if (!measuring) {
@@ -46,8 +49,14 @@ final class Upkeep {
     /** A restart must not forget a safe point that versions were removed under, so the log goes first. */
     private void collect() {
         collecting = true;
-        long safePoint = context.safePoint();
-        context.log.afterSync(() -> context.rows.inBulk(rows -> rows.collect(safePoint), () -> collecting = false));
+        long safePoint = keeper.collectable();
+        long keptFrom = keeper.keptFrom();
+        context.log.afterSync(() -> context.rows.inBulk(
+                rows -> {
+                    rows.keepCommitsFrom(keptFrom);
+                    rows.collect(safePoint);
+                },
+                () -> collecting = false));
     }
 
     private void measure(boolean buckets) {

@@ -1,5 +1,6 @@
 package io.lhstore.core.recovery;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.replica.Machine;
@@ -47,11 +48,10 @@ final class CommitSearch {
     private void read(Rows.Export export) {
         context.rows.inBulk(_ -> export.next(context.settings.getInt(Setting.BATCH_BYTES)), (List<RowChange> rows) -> {
             for (RowChange row : rows) {
-                if (row instanceof RowChange.Version version && starts.contains(version.start()) && isReal(version)) {
-                    findings.add(StrandedTransaction.newBuilder()
-                            .setStart(version.start())
-                            .setCommit(version.commit())
-                            .build());
+                if (row instanceof RowChange.Version version) {
+                    consider(version.key(), version.start(), version.commit());
+                } else if (row instanceof RowChange.CommitMarker marker) {
+                    consider(marker.key(), marker.start(), marker.commit());
                 }
             }
             if (rows.isEmpty()) {
@@ -63,11 +63,18 @@ final class CommitSearch {
         });
     }
 
+    private void consider(ByteString key, long start, long commit) {
+        if (starts.contains(start) && isReal(key, start, commit)) {
+            findings.add(StrandedTransaction.newBuilder()
+                    .setStart(start)
+                    .setCommit(commit)
+                    .build());
+        }
+    }
+
     /** A bucket writes pages of its ledger by itself, at a pair of adjacent timestamps that may be anybody's. */
-    private static boolean isReal(RowChange.Version version) {
-        return !Notices.isInternal(version.key())
-                || !Notices.isPage(version.key())
-                || version.commit() != version.start() + 1;
+    private static boolean isReal(ByteString key, long start, long commit) {
+        return !Notices.isInternal(key) || !Notices.isPage(key) || commit != start + 1;
     }
 
     private void close(Rows.Export export) {

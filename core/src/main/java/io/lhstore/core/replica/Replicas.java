@@ -309,7 +309,7 @@ public final class Replicas {
                 replica.raft()
                         .replayVote(record.getVote().getTerm(), record.getVote().getNode());
             case INSTALL -> replica.beginInstall(record.getInstall().getLevel());
-            case ROWS -> RowChunks.changes(record.getRows()).forEach(context.rows::change);
+            case ROWS -> RowChunks.changes(record.getRows()).forEach(context.rows::receive);
             case INSTALLED -> replica.install(record.getInstalled());
             case DISCARD -> replica.discard();
             case EMPTIED -> replica.setEmptied(record.getEmptied());

@@ -36,12 +36,20 @@ final class RowChunks {
                 yield version.value() == null ? row : row.setValue(version.value());
             }
             case RowChange.RollbackMarker marker -> row.setKey(marker.key()).setStart(marker.start());
+            case RowChange.CommitMarker marker ->
+                row.setKey(marker.key())
+                        .setStart(marker.start())
+                        .setCommit(marker.commit())
+                        .setMarker(true);
             case RowChange.Clear _, RowChange.SaveCheckpoint _ ->
                 throw new IllegalArgumentException("not part of an export: " + change);
         };
     }
 
     private static RowChange change(RowChunk.Row row) {
+        if (row.getMarker()) {
+            return new RowChange.CommitMarker(row.getKey(), row.getStart(), row.getCommit());
+        }
         return row.getCommit() == 0
                 ? new RowChange.RollbackMarker(row.getKey(), row.getStart())
                 : new RowChange.Version(

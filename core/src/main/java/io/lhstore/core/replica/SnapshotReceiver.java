@@ -140,7 +140,7 @@ final class SnapshotReceiver {
         if (!part.getRows().isEmpty()) {
             RowChunk chunk = Messages.parse(RowChunk.parser(), part.getRows());
             replica.log(LogRecord.newBuilder().setRows(chunk));
-            RowChunks.changes(chunk).forEach(context.rows::change);
+            RowChunks.changes(chunk).forEach(context.rows::receive);
         }
         if (part.getLast()) {
             installs.remove(replica.group());

@@ -31,7 +31,7 @@ public final class Context extends PeerContext {
         Environment watched = environment.with(disk);
         log = new SharedLog(watched, settings, clock, counters);
         spill = new SharedSpill(environment, counters, settings.get(Setting.DISK_RESERVE_BYTES));
-        rows = new SharedRows(watched, log, settings.get(Setting.BATCH_BYTES));
+        rows = new SharedRows(watched, log, layout, settings.get(Setting.BATCH_BYTES));
     }
 
     public void identify(int id) {

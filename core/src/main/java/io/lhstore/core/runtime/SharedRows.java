@@ -5,6 +5,9 @@ import io.lhstore.core.io.Environment;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.io.Workers.Lane;
+import io.lhstore.protocol.Excused;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Range;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +29,7 @@ public final class SharedRows {
 
     private final Environment environment;
     private final SharedLog log;
+    private final Layout layout;
     private final long batchBytes;
 
     private List<RowChange> changes = new ArrayList<>();
@@ -39,7 +43,8 @@ public final class SharedRows {
     /** Each does its read, and returns what to do with the result on the node's thread. */
     private List<Function<Rows, Fetched>> reads = new ArrayList<>();
 
-    SharedRows(Environment environment, SharedLog log, long batchBytes) {
+    SharedRows(Environment environment, SharedLog log, Layout layout, long batchBytes) {
+        this.layout = layout;
         this.environment = environment;
         this.log = log;
         this.batchBytes = batchBytes;
@@ -52,7 +57,38 @@ public final class SharedRows {
             changeBytes += version.bytes();
         } else if (change instanceof RowChange.RollbackMarker marker) {
             changeBytes += marker.key().size();
+        } else if (change instanceof RowChange.CommitMarker marker) {
+            changeBytes += marker.key().size();
         }
+    }
+
+    /**
+     * A version from a lock. It gets a marker if its transaction may have a lock in an {@linkplain Excused excused}
+     * bucket, or has its primary there: a recovery may then need it for proof.
+     *
+     * @param excusal for a primary, the oldest under which one of the transaction's locks was found to be elsewhere
+     */
+    public void commit(RowChange.Version version, ByteString primary, long excusal) {
+        Excused excused = layout.excused();
+        if (excused.isInForce()
+                && (primary.equals(version.key())
+                        ? excusal < excused.excusal().getVersion()
+                        : excused.contains(Keys.position(primary)))) {
+            mark(version);
+        }
+        change(version);
+    }
+
+    /** From a snapshot, whose sender may not have made its markers yet. */
+    public void receive(RowChange change) {
+        if (change instanceof RowChange.Version version && layout.excused().concerns(version.start())) {
+            mark(version);
+        }
+        change(change);
+    }
+
+    private void mark(RowChange.Version version) {
+        change(new RowChange.CommitMarker(version.key(), version.start(), version.commit()));
     }
 
     /** Runs the action once reads see all earlier changes. */
@@ -122,9 +158,17 @@ public final class SharedRows {
 
     /** The export holds exactly the changes made before this call. */
     public void export(Range range, Consumer<Rows.Export> opened) {
+        open(rows -> rows.export(range), opened);
+    }
+
+    /** The same for {@link Rows#commits}. */
+    public void commits(Range range, Consumer<Rows.Export> opened) {
+        open(rows -> rows.commits(range), opened);
+    }
+
+    private void open(Function<Rows, Rows.Export> export, Consumer<Rows.Export> opened) {
         startWrite();
-        log.afterSync(() ->
-                environment.workers().run(Lane.WRITE, () -> environment.rows().export(range), opened));
+        log.afterSync(() -> environment.workers().run(Lane.WRITE, () -> export.apply(environment.rows()), opened));
     }
 
     public void flush() {

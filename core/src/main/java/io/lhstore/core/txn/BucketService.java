@@ -157,7 +157,7 @@ public final class BucketService implements Service {
         if (cell == null || !cell.isLockedBy(lock.getStart())) {
             return;
         } else if (commit != 0) {
-            cells.commit(cell, commit, false);
+            cells.commit(cell, commit);
         } else {
             cells.rollBack(cell, lock.getStart(), false);
         }
@@ -172,7 +172,7 @@ public final class BucketService implements Service {
                 // A recovery may have searched for its commit in vain already, so only the primary is believed.
                 cells.want(cell);
             } else {
-                cells.commit(cell, request.getCommit().getCommit(), false);
+                cells.commit(cell, request.getCommit().getCommit());
             }
         }
         acknowledge(call, cell == null ? Batch.PAST : cell.lastBatch);

@@ -8,6 +8,7 @@ import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.protocol.wire.Command;
+import io.lhstore.protocol.wire.Request;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -110,6 +111,13 @@ final class Cells {
         return Math.max(context.safePoint(), bucket.availability().horizon());
     }
 
+    /** Whether a transaction that still holds a lock somewhere, and has no trace here, never commits. */
+    boolean rulesOut(long start) {
+        return context.layout.excused().concerns(start)
+                && start < bucket.fence()
+                && start >= Math.max(bucket.doubt(), bucket.availability().horizon());
+    }
+
     long doubt() {
         return bucket.doubt();
     }
@@ -171,14 +179,23 @@ final class Cells {
         return bucket.pending().concerns(cell.key);
     }
 
-    /** With {@code deciding}, this is the primary, and nobody may rely on the commit until it is applied. */
-    Batch commit(Cell cell, long commit, boolean deciding) {
+    /** For a secondary, or a lock whose outcome is known. */
+    void commit(Cell cell, long commit) {
+        commit(cell, commit, 0, false);
+    }
+
+    /** For the primary. Nobody may rely on the commit until it is applied. */
+    Batch decide(Cell cell, Request.Commit request) {
+        return commit(cell, request.getCommit(), request.getExcusal(), true);
+    }
+
+    private Batch commit(Cell cell, long commit, long excusal, boolean deciding) {
         Command lock = Objects.requireNonNull(cell.lock);
         if (isObserved(cell)) {
             // A worker waits for the notification that applying it will make.
             proposals.hurry();
         }
-        BucketCommand command = new BucketCommand.Commit(lock.getLock(), commit);
+        BucketCommand command = new BucketCommand.Commit(lock.getLock(), commit, excusal);
         return conclude(cell, command, lock.getStart(), commit, lock.hasValue() ? lock.getValue() : null, deciding);
     }
 

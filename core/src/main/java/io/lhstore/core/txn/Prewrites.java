@@ -8,6 +8,8 @@ import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Excused;
+import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -131,7 +133,13 @@ final class Prewrites {
 
     private void locked(Call call) {
         ByteString key = call.request().getKey();
-        call.reply(Response.newBuilder().setTimestamp(marks.highest(key)).setMayLinger(mayLinger(cells.find(key))));
+        Excused excused = context.layout.excused();
+        // A lock below the safe point was taken while its bucket was excused.
+        boolean covered = excused.contains(Keys.position(key)) || call.request().getTimestamp() < context.safePoint();
+        call.reply(Response.newBuilder()
+                .setTimestamp(marks.highest(key))
+                .setMayLinger(mayLinger(cells.find(key)))
+                .setExcusal(covered ? 0 : excused.excusal().getVersion()));
     }
 
     /** Whether the commit of this lock is in no hurry, so that it need not cause a frame. */

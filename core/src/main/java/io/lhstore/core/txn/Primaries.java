@@ -82,6 +82,9 @@ final class Primaries {
                     tell(call, Batch.PAST, outcome);
                 }
             });
+        } else if (call.request().getCheck().getHeld() && start < cells.oldest() && cells.rulesOut(start)) {
+            // No marker: the question may be late, and about a commit that needed no remembering.
+            cells.proposals.afterApplied(cell.lastBatch, call, () -> call.reply(Code.ROLLED_BACK));
         } else if (!SafePoint.refuses(call, cells.oldest(), context) && !refusesInDoubt(call)) {
             decideAbsent(call, cell, mayWait);
         }
@@ -104,7 +107,7 @@ final class Primaries {
             context.count(Counter.COMMITS);
             long commit = request.getCommit().getCommit();
             Turns.offerSpare(cell, request.getCommit());
-            tell(call, cells.commit(cell, commit, true), commit);
+            tell(call, cells.decide(cell, request.getCommit()), commit);
             decided(request.getTimestamp());
         } else if (request.getCheck().getAbort() == Request.Check.Abort.ALWAYS) {
             abort(call, cell);

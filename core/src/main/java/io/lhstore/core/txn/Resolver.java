@@ -115,6 +115,8 @@ final class Resolver {
                 .setTimestamp(lock.getStart())
                 .setCheck(Request.Check.newBuilder()
                         .setAbort(expired ? Request.Check.Abort.IF_EXPIRED_OR_ABSENT : Request.Check.Abort.IF_EXPIRED)
+                        // A rebuilt bucket may have missed the end of a lock that was long gone.
+                        .setHeld(lock.getStart() >= cells.doubt())
                         .setWait(wait))
                 .build();
         context.questions.add(new PeerContext.Question(check, tenure.whileLasting(answer)));
@@ -123,7 +125,7 @@ final class Resolver {
     private void settle(Cell cell, long start, Response.Builder answer) {
         if (cell.isLockedBy(start) && answer.getCode() == Code.OK) {
             context.count(Counter.LOCKS_ROLLED_FORWARD);
-            cells.commit(cell, answer.getTimestamp(), false);
+            cells.commit(cell, answer.getTimestamp());
         } else if (cell.isLockedBy(start) && answer.getCode() == Code.ROLLED_BACK) {
             context.count(Counter.LOCKS_ROLLED_BACK);
             cells.rollBack(cell, start, false);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange.Clear;
+import io.lhstore.core.io.RowChange.CommitMarker;
 import io.lhstore.core.io.RowChange.RollbackMarker;
 import io.lhstore.core.io.RowChange.SaveCheckpoint;
 import io.lhstore.core.io.RowChange.Version;
@@ -263,6 +264,33 @@ public abstract class RowsContract {
             assertThat(rows.outcome(KEY, 40)).isEqualTo(41);
             assertThat(rows.outcome(KEY, 30)).isEqualTo(Rows.ROLLED_BACK);
             assertThat(rows.read(deleted, 30)).isIn(null, version(deleted, 20, null));
+        }
+    }
+
+    @Test
+    void aCommitMarkerOutlastsItsVersionUntilItIsLetGo() {
+        write(version(KEY, 10, "a".repeat(100_000)), version(KEY, 20, null), new RollbackMarker(KEY, 25));
+        List<RowChange> markers = drain(rows.commits(Range.ALL));
+        assertThat(markers).containsExactly(new CommitMarker(KEY, 9, 10), new CommitMarker(KEY, 19, 20));
+        write(markers);
+        rows.flush();
+        rows = restart();
+        collectOften(100);
+        assertThat(rows.outcome(KEY, 9)).isEqualTo(10);
+        assertThat(drain(rows.export(Range.ALL))).containsExactlyElementsOf(markers);
+
+        rows.keepCommitsFrom(19);
+        collectOften(1L << 40);
+        assertThat(rows.outcome(KEY, 9)).isEqualTo(Rows.NO_OUTCOME);
+        assertThat(rows.outcome(KEY, 19)).isEqualTo(20);
+        write(new Clear(Range.ALL));
+        assertThat(rows.outcome(KEY, 19)).isEqualTo(Rows.NO_OUTCOME);
+    }
+
+    private void collectOften(long safePoint) {
+        for (int i = 0; i < 5; i++) {
+            rows.collect(safePoint);
+            rows.flush();
         }
     }
 

@@ -1,5 +1,6 @@
 package io.lhstore.simulator.control;
 
+import io.lhstore.protocol.Excused;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.wire.Member;
@@ -7,6 +8,7 @@ import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.Table;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Checks each change of the table against what is really so. */
 final class TableRules {
@@ -67,10 +69,22 @@ final class TableRules {
             require(file.find(bucket) != null, "the image has a bucket that does not exist", bucket);
         }
         require(change.getSafePoint() >= layout.safePoint(), "the safe point goes back", change.getSafePoint());
+        Excused excused = new Excused(change.getExcusal());
+        // A change that ends a round may recall buckets for the next.
+        Predicate<ModelGroup> isExcused = group ->
+                excused.contains(Long.reverse(group.number)) || layout.excused().contains(Long.reverse(group.number));
         require(
                 change.getSafePoint() == layout.safePoint()
+                        || file.buckets()
+                                .allMatch(group -> group.clean >= change.getSafePoint()
+                                        || (excused.concerns(group.clean) && isExcused.test(group))),
+                "the safe point passes a bucket that is neither clean nor excused",
+                change.getSafePoint());
+        require(
+                excused.isInForce()
+                        || !layout.excused().isInForce()
                         || file.buckets().allMatch(group -> group.clean >= change.getSafePoint()),
-                "the safe point passes a bucket that is not clean",
+                "markers go while a bucket may need them",
                 change.getSafePoint());
     }
 

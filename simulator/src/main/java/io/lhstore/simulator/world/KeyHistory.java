@@ -1,6 +1,7 @@
 package io.lhstore.simulator.world;
 
 import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.RowChange.CommitMarker;
 import io.lhstore.core.io.RowChange.RollbackMarker;
 import io.lhstore.core.io.RowChange.Version;
 import java.util.ArrayList;
@@ -8,8 +9,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One key's versions, newest first, and its markers. Never changed, so copies of a disk can share it. */
-record KeyHistory(List<Version> versions, List<RollbackMarker> markers) {
-    static final KeyHistory EMPTY = new KeyHistory(List.of(), List.of());
+record KeyHistory(List<Version> versions, List<RollbackMarker> markers, List<CommitMarker> commits) {
+    static final KeyHistory EMPTY = new KeyHistory(List.of(), List.of(), List.of());
 
     KeyHistory with(Version version) {
         int at = 0;
@@ -23,7 +24,7 @@ record KeyHistory(List<Version> versions, List<RollbackMarker> markers) {
         }
         List<Version> more = new ArrayList<>(versions);
         more.add(at, version);
-        return new KeyHistory(more, markers);
+        return new KeyHistory(more, markers, commits);
     }
 
     KeyHistory with(RollbackMarker marker) {
@@ -32,7 +33,16 @@ record KeyHistory(List<Version> versions, List<RollbackMarker> markers) {
         }
         List<RollbackMarker> more = new ArrayList<>(markers);
         more.add(marker);
-        return new KeyHistory(versions, more);
+        return new KeyHistory(versions, more, commits);
+    }
+
+    KeyHistory with(CommitMarker marker) {
+        if (commits.contains(marker)) {
+            return this;
+        }
+        List<CommitMarker> more = new ArrayList<>(commits);
+        more.add(marker);
+        return new KeyHistory(versions, markers, more);
     }
 
     @Nullable
@@ -46,23 +56,27 @@ record KeyHistory(List<Version> versions, List<RollbackMarker> markers) {
     }
 
     /** Without all that the safe point allows to go. */
-    KeyHistory collected(long safePoint) {
+    KeyHistory collected(long safePoint, long commitsFrom) {
         Version oldestNeeded = read(safePoint);
         List<Version> kept = new ArrayList<>(versions);
         kept.removeIf(
                 version -> version.commit() < safePoint && (!version.equals(oldestNeeded) || version.value() == null));
         List<RollbackMarker> keptMarkers = new ArrayList<>(markers);
         keptMarkers.removeIf(marker -> marker.start() < safePoint);
-        return new KeyHistory(kept, keptMarkers);
+        return new KeyHistory(
+                kept,
+                keptMarkers,
+                commits.stream().filter(marker -> marker.start() >= commitsFrom).toList());
     }
 
     int size() {
-        return versions.size() + markers.size();
+        return versions.size() + markers.size() + commits.size();
     }
 
     List<RowChange> changes() {
         List<RowChange> changes = new ArrayList<>(versions.reversed());
         changes.addAll(markers);
+        changes.addAll(commits);
         return changes;
     }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Clear;
+import io.lhstore.core.io.RowChange.CommitMarker;
 import io.lhstore.core.io.RowChange.RollbackMarker;
 import io.lhstore.core.io.RowChange.SaveCheckpoint;
 import io.lhstore.core.io.RowChange.Version;
@@ -37,6 +38,7 @@ public final class MemoryRows implements Rows {
     private Consumer<RowChange> witness = change -> {};
     private long sequence;
     private long collectedAt;
+    private long commitsFrom;
     private long collected;
     private int openExports;
     private boolean damaged;
@@ -60,6 +62,7 @@ public final class MemoryRows implements Rows {
         }
         unflushed.clear();
         collectedAt = 0;
+        commitsFrom = 0;
         openExports = 0;
         return lost;
     }
@@ -80,12 +83,22 @@ public final class MemoryRows implements Rows {
         return openExports;
     }
 
-    /** Every version and marker in the range that the safe point still needs, versions in order. */
+    /** Every version and rollback marker in the range that the safe point still needs, versions in order. */
     public List<RowChange> contents(Range range, long safePoint) {
+        return contents(range, safePoint, Long.MAX_VALUE);
+    }
+
+    /** All that it holds in the range. */
+    public List<RowChange> everything(Range range) {
+        return contents(range, 0, 0);
+    }
+
+    private List<RowChange> contents(Range range, long safePoint, long commitsFrom) {
         List<RowChange> contents = new ArrayList<>();
         within(range)
                 .values()
-                .forEach(history -> contents.addAll(history.collected(safePoint).changes()));
+                .forEach(history -> contents.addAll(
+                        history.collected(safePoint, commitsFrom).changes()));
         return contents;
     }
 
@@ -104,6 +117,8 @@ public final class MemoryRows implements Rows {
                 case Version version ->
                     replace(version.key(), history(version.key()).with(version), undo);
                 case RollbackMarker marker ->
+                    replace(marker.key(), history(marker.key()).with(marker), undo);
+                case CommitMarker marker ->
                     replace(marker.key(), history(marker.key()).with(marker), undo);
                 case Clear clear ->
                     List.copyOf(within(clear.range()).keySet()).forEach(key -> replace(key, KeyHistory.EMPTY, undo));
@@ -150,6 +165,11 @@ public final class MemoryRows implements Rows {
                 return version.commit();
             }
         }
+        for (CommitMarker marker : history.commits()) {
+            if (marker.start() == start) {
+                return marker.commit();
+            }
+        }
         return history.markers().contains(new RollbackMarker(key, start)) ? ROLLED_BACK : NO_OUTCOME;
     }
 
@@ -186,7 +206,25 @@ public final class MemoryRows implements Rows {
 
     @Override
     public Export export(Range range) {
-        Deque<RowChange> rest = new ArrayDeque<>(contents(range, 0));
+        return export(everything(range));
+    }
+
+    @Override
+    public Export commits(Range range) {
+        return export(within(range).values().stream()
+                .flatMap(history -> history.versions().reversed().stream())
+                .<RowChange>map(version -> new CommitMarker(version.key(), version.start(), version.commit()))
+                .toList());
+    }
+
+    @Override
+    public void keepCommitsFrom(long start) {
+        collectedAt = start == commitsFrom ? collectedAt : 0;
+        commitsFrom = start;
+    }
+
+    private Export export(List<RowChange> changes) {
+        Deque<RowChange> rest = new ArrayDeque<>(changes);
         openExports++;
         return new Export() {
             private boolean closed;
@@ -219,7 +257,7 @@ public final class MemoryRows implements Rows {
         Undo undo = beginWrite();
         for (ByteString key : List.copyOf(keys.keySet())) {
             KeyHistory all = history(key);
-            KeyHistory kept = all.collected(safePoint);
+            KeyHistory kept = all.collected(safePoint, commitsFrom);
             if (kept.size() < all.size()) {
                 collected += all.size() - kept.size();
                 replace(key, kept, undo);

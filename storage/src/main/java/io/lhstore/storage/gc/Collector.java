@@ -63,7 +63,7 @@ public final class Collector {
     }
 
     /** The notes that were staged below the safe point must have been drained. */
-    public void sweepNotes(long safePoint) throws RocksDBException {
+    public void sweepNotes(long safePoint, long commitsFrom) throws RocksDBException {
         if (cursor == null && isSweepDue(safePoint)) {
             cursor = new byte[0];
             sweptAt = safePoint;
@@ -78,7 +78,7 @@ public final class Collector {
             notes.seek(cursor);
             for (int seen = 0; seen < NOTES_PER_CALL && Database.hasEntry(notes); seen++, notes.next()) {
                 Note note = Note.decode(notes.key());
-                if (note.time() >= safePoint) {
+                if (note.time() >= (note.kind() == Note.Kind.COMMIT ? commitsFrom : safePoint)) {
                     notesLeft++;
                     continue;
                 }

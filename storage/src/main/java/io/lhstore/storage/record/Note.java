@@ -5,18 +5,34 @@ import java.nio.ByteBuffer;
 
 /**
  * Something that lasts until the safe point passes its time, and that compactions cannot remove by themselves. The
- * whole note is a RocksDB key.
+ * whole note is a RocksDB key. Its value is its stamp, and for a commit marker then the commit.
  *
- * @param time a rollback marker's start, or the commit of a deletion
- * @param isMarker false for a reminder to remove a deletion from the versions
+ * @param time a marker's start, or the commit of a deletion
  */
-public record Note(ByteString key, long time, boolean isMarker) {
+public record Note(ByteString key, long time, Kind kind) {
+    public enum Kind {
+        /** A reminder to remove a deletion from the versions. */
+        DELETION(0),
+        ROLLBACK(1),
+        COMMIT(2);
+
+        private final byte code;
+
+        Kind(int code) {
+            this.code = (byte) code;
+        }
+
+        private static Kind of(byte code) {
+            return code == DELETION.code ? DELETION : code == ROLLBACK.code ? ROLLBACK : COMMIT;
+        }
+    }
+
     private static final int SUFFIX_BYTES = Long.BYTES + 1;
 
     public byte[] encode() {
         ByteBuffer out = ByteBuffer.allocate(key.size() + SUFFIX_BYTES);
         key.copyTo(out);
-        return out.putLong(time).put((byte) (isMarker ? 1 : 0)).array();
+        return out.putLong(time).put(kind.code).array();
     }
 
     public static Note decode(byte[] bytes) {
@@ -24,6 +40,10 @@ public record Note(ByteString key, long time, boolean isMarker) {
         return new Note(
                 ByteString.copyFrom(bytes, 0, keyBytes),
                 ByteBuffer.wrap(bytes).getLong(keyBytes),
-                bytes[bytes.length - 1] == 1);
+                Kind.of(bytes[bytes.length - 1]));
+    }
+
+    public static long commitIn(byte[] value) {
+        return ByteBuffer.wrap(value).getLong(Long.BYTES);
     }
 }

@@ -3,6 +3,7 @@ package io.lhstore.storage.rows;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.RowChange.CommitMarker;
 import io.lhstore.core.io.RowChange.RollbackMarker;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
@@ -37,6 +38,7 @@ public final class RangeExport implements Rows.Export {
     private final Range range;
     private final RowWriter.Pinned pinned;
     private final long safePoint;
+    private final boolean commitsOnly;
     private final Consumer<RangeExport> onClose;
 
     /** Made on first use, so that the opening waits for neither a drain nor the disk. */
@@ -51,6 +53,7 @@ public final class RangeExport implements Rows.Export {
             Range range,
             RowWriter.Pinned pinned,
             long safePoint,
+            boolean commitsOnly,
             Consumer<RangeExport> onClose) {
         this.database = database;
         this.reader = reader;
@@ -58,6 +61,7 @@ public final class RangeExport implements Rows.Export {
         this.range = range;
         this.pinned = pinned;
         this.safePoint = safePoint;
+        this.commitsOnly = commitsOnly;
         this.onClose = onClose;
     }
 
@@ -80,15 +84,32 @@ public final class RangeExport implements Rows.Export {
         }
         List<RowChange> changes = new ArrayList<>();
         long size = 0;
-        for (Version version; size < bytes && (version = cursor.nextVersion()) != null; ) {
-            changes.add(version);
-            size += CHANGE_OVERHEAD_BYTES + Stored.bytesOf(version);
+        for (Stored stored; size < bytes && (stored = cursor.nextVersion()) != null; ) {
+            RowChange change =
+                    commitsOnly ? new CommitMarker(stored.key, stored.start(), stored.commit()) : load(stored);
+            changes.add(change);
+            size += CHANGE_OVERHEAD_BYTES
+                    + (change instanceof Version version ? Stored.bytesOf(version) : stored.key.size());
         }
-        for (RollbackMarker marker; size < bytes && (marker = cursor.nextMarker()) != null; ) {
-            changes.add(marker);
-            size += CHANGE_OVERHEAD_BYTES + marker.key().size();
+        for (; !commitsOnly && size < bytes && Database.hasEntry(cursor.notes); cursor.notes.next()) {
+            Note note = Note.decode(cursor.notes.key());
+            if (note.kind() != Note.Kind.DELETION) {
+                changes.add(
+                        note.kind() == Note.Kind.ROLLBACK
+                                ? new RollbackMarker(note.key(), note.time())
+                                : new CommitMarker(note.key(), note.time(), Note.commitIn(cursor.notes.value())));
+                size += CHANGE_OVERHEAD_BYTES + note.key().size();
+            }
         }
         return changes;
+    }
+
+    private Version load(Stored stored) {
+        Version version = stored.load(values);
+        if (version == null) {
+            throw VersionReader.lostValue();
+        }
+        return version;
     }
 
     @Override
@@ -134,7 +155,7 @@ public final class RangeExport implements Rows.Export {
         }
 
         @Nullable
-        Version nextVersion() throws RocksDBException {
+        Stored nextVersion() throws RocksDBException {
             if (window.isEmpty()) {
                 if (!laterWindows.isEmpty()) {
                     walkBackFrom(Objects.requireNonNull(reader.at(key, laterWindows.popLong(), snapshot)), false);
@@ -146,11 +167,7 @@ public final class RangeExport implements Rows.Export {
                     return null;
                 }
             }
-            Version version = window.removeFirst().load(values);
-            if (version == null) {
-                throw VersionReader.lostValue();
-            }
-            return version;
+            return window.removeFirst();
         }
 
         /** Fills the window. On the way to the oldest version, it keeps of each full window only where it began. */
@@ -169,18 +186,6 @@ public final class RangeExport implements Rows.Export {
                 }
                 version = version.commit() < safePoint ? null : reader.at(key, version.stamp() - 1, snapshot);
             }
-        }
-
-        @Nullable
-        RollbackMarker nextMarker() throws RocksDBException {
-            while (Database.hasEntry(notes)) {
-                Note note = Note.decode(notes.key());
-                notes.next();
-                if (note.isMarker()) {
-                    return new RollbackMarker(note.key(), note.time());
-                }
-            }
-            return null;
         }
 
         void close() {

@@ -136,7 +136,8 @@ public final class RowWriter {
             }
             switch (changes.get(i)) {
                 case Version version -> write(ahead.nextKey(), version, stored[i]);
-                case RollbackMarker marker -> stage(new Note(marker.key(), marker.start(), true));
+                case RollbackMarker marker -> stage(new Note(marker.key(), marker.start(), Note.Kind.ROLLBACK));
+                case RowChange.CommitMarker marker -> stage(marker);
                 case Clear clear -> clear(clear.range());
                 case SaveCheckpoint save -> saveCheckpoint(save.checkpoint());
             }
@@ -183,7 +184,7 @@ public final class RowWriter {
         stage(key, version);
         oldestStaged = Math.min(oldestStaged, version.commit());
         if (version.value() == null) {
-            append(new Note(version.key(), version.commit(), false));
+            append(new Note(version.key(), version.commit(), Note.Kind.DELETION));
         }
     }
 
@@ -216,7 +217,7 @@ public final class RowWriter {
      * stamp, or 0 if there is none.
      */
     public synchronized long expire(Note note) throws RocksDBException {
-        Stored newest = note.isMarker() ? null : reader.peek(note.key());
+        Stored newest = note.kind() == Note.Kind.DELETION ? reader.peek(note.key()) : null;
         makeRoom();
         long expired = newest != null && newest.isDeletion() && newest.commit() == note.time() ? newest.stamp() : 0;
         if (expired != 0) {
@@ -286,6 +287,17 @@ public final class RowWriter {
     private void stage(Note note) {
         makeRoom();
         append(note);
+    }
+
+    private void stage(RowChange.CommitMarker marker) {
+        makeRoom();
+        long next = nextStamp(0);
+        FlatKey key = new FlatKey(new Note(marker.key(), marker.start(), Note.Kind.COMMIT));
+        staging.active()
+                .add(
+                        key,
+                        next,
+                        value.clear().putLong(next).putLong(marker.commit()).flip());
     }
 
     private void append(Note note) {

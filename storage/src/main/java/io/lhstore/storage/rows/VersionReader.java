@@ -2,6 +2,7 @@ package io.lhstore.storage.rows;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.io.Rows;
 import io.lhstore.core.io.Rows.Answer;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.memory.KeyFilter;
@@ -111,7 +112,16 @@ public final class VersionReader implements AutoCloseable {
     }
 
     public boolean hasMarker(ByteString key, long start) throws RocksDBException {
-        return find(new FlatKey(new Note(key, start, true)), View.NEWEST) != null;
+        return find(new FlatKey(new Note(key, start, Note.Kind.ROLLBACK)), View.NEWEST) != null;
+    }
+
+    /** What the markers say, in the terms of {@link Rows#outcome}. */
+    public long markedOutcome(ByteString key, long start) throws RocksDBException {
+        byte[] commit = find(new FlatKey(new Note(key, start, Note.Kind.COMMIT)), View.NEWEST);
+        if (commit != null) {
+            return Note.commitIn(commit);
+        }
+        return hasMarker(key, start) ? Rows.ROLLED_BACK : Rows.NO_OUTCOME;
     }
 
     /** The last version that committed before the time, given the key's newest. */

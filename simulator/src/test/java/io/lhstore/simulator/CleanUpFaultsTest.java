@@ -1,0 +1,211 @@
+package io.lhstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.core.io.RowChange;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Wires;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Clean-up beside a bucket that has no quorum. Transactions that are sent step by step bypass the history. */
+class CleanUpFaultsTest extends Script {
+    private static final int BUCKETS = 16;
+
+    /** The nodes whose loss takes the quorum of bucket 0, and not that of {@link #sound}. */
+    private List<Host> pair;
+
+    private int sound;
+    private String inLost;
+    private String inSound;
+
+    @BeforeEach
+    void startWithShortRetention() {
+        controlNodes = 3;
+        retentionMillis = 2000;
+        settings = settings.with(Setting.FENCE_MILLIS, 500)
+                .with(Setting.REPAIR_MILLIS, 6000)
+                .with(Setting.BALANCE_PERCENT, 1000);
+        start(7, BUCKETS);
+        pair = followers(0);
+        sound = IntStream.range(1, BUCKETS)
+                .filter(bucket -> pair.stream()
+                        .noneMatch(host -> cluster.layout.replicas(bucket).contains(id(host))))
+                .findFirst()
+                .orElseThrow();
+        inLost = keyIn(0, BUCKETS, "k");
+        inSound = keyIn(sound, BUCKETS, "k");
+    }
+
+    @Test
+    void theOtherDisksStayLevelAndTheMarkersGoOnceTheBucketIsBack() {
+        pair.forEach(Host::crash);
+        overwriteFor(25);
+        int early = rowsOf(leader(sound));
+        overwriteFor(60);
+        assertThat(rowsOf(leader(sound))).isLessThan(early * 11 / 10);
+
+        pair.forEach(Host::start);
+        eventually("nothing is remembered", () -> cluster.hosts().stream().allMatch(host -> markers(host) == 0));
+    }
+
+    @ParameterizedTest(name = "it committed: {0}")
+    @ValueSource(booleans = {false, true})
+    void aLockThatReturnsLearnsItsOutcome(boolean committed) {
+        long start = lockBoth(inSound);
+        pair.forEach(Host::crash);
+        send(committed ? commit(inSound, start, timestamp()) : rollback(inSound, start));
+        outlive(start);
+
+        pair.forEach(Host::start);
+        assertThat(peek(inLost)).isEqualTo(committed ? "both" : "");
+    }
+
+    @Test
+    void aPrimaryThatReturnsStillKnowsItsOutcome() {
+        long start = lockBoth(inLost);
+        Hold<Request> questions = hold(Request.class, Request::hasCheck);
+        assertThat(send(commit(inLost, start, timestamp())).getCode()).isEqualTo(Code.OK);
+        overwrite(inLost);
+        pair.forEach(Host::crash);
+        eventually("the safe point passes it", () -> cluster.layout.safePoint() > start + (10_000L << 20));
+
+        pair.forEach(Host::start);
+        seconds(5);
+        questions.release();
+        assertThat(peek(inSound)).isEqualTo("both");
+    }
+
+    @Test
+    void aBucketThatOnlyClientsReachGoesOnTakingLocks() {
+        Host leader = leader(0);
+        List<Host> island = new ArrayList<>(pair);
+        island.add(leader);
+        List<Wires.Port> inside = island.stream().map(Host::port).toList();
+        // It can still ask the oracle, and be heard, but its reports are lost.
+        Wires.Tap deaf = (from, to, frame) -> inside.contains(from) || inside.contains(to)
+                ? frame.toBuilder().clearPeer().build()
+                : frame;
+        cluster.wires.tap(deaf);
+        Hold<Request> news = hold(
+                Request.class,
+                request -> request.hasCheck() || request.getCommit().getSecondary());
+        eventually("it is excused", () -> cluster.layout.excused().contains(0));
+        seconds(3);
+
+        // The shorter key is the primary.
+        String primary = keyIn(sound, BUCKETS, "");
+        String secondary = keyIn(0, BUCKETS, "longer");
+        long commit = await(write(someone, "late", primary, secondary));
+        put(primary, "later");
+        eventually("the safe point passes it", () -> cluster.layout.safePoint() > commit + (10_000L << 20));
+        seconds(1);
+
+        cluster.wires.untap(deaf);
+        news.stopCatching();
+        assertThat(get(secondary)).isEqualTo("late");
+    }
+
+    @Test
+    void markersTravelWithTheirBucket() {
+        long start = lockBoth(inSound);
+        pair.forEach(Host::crash);
+        send(commit(inSound, start, timestamp()));
+        outlive(start);
+        for (int id : cluster.layout.replicas(sound)) {
+            Host host = cluster.host(id);
+            if (replica(host, 0).isEmpty()) {
+                restartEmpty(host);
+                eventually(
+                        "it is refilled",
+                        () -> replica(host, sound)
+                                .filter(replica -> replica.getProven())
+                                .isPresent());
+                assertThat(markers(host)).isPositive();
+            }
+        }
+
+        pair.forEach(Host::start);
+        assertThat(peek(inLost)).isEqualTo("both");
+    }
+
+    @Test
+    void aClientIsNotToldThatAForgottenCommitFailed() {
+        pair.forEach(Host::crash);
+        eventually("it is excused", () -> cluster.layout.excused().contains(0));
+        seconds(2);
+        long start = timestamp();
+        Response locked = send(prewrite(inSound, start, inSound, "alone"));
+        Request.Builder commit = commit(inSound, start, timestamp());
+        commit.getCommitBuilder().setExcusal(locked.getExcusal());
+        send(commit);
+        outlive(start);
+
+        Request.Builder check = request(inSound, start);
+        check.getCheckBuilder().setHeld(true);
+        send(check);
+        check.getCheckBuilder().setHeld(false).setAbort(Request.Check.Abort.ALWAYS);
+        assertThat(send(check).getCode()).isEqualTo(Code.TOO_OLD);
+        pair.forEach(Host::start);
+    }
+
+    private long lockBoth(String primary) {
+        long start = timestamp();
+        for (String key : List.of(inSound, inLost)) {
+            assertThat(send(prewrite(key, start, primary, "both")).getCode()).isEqualTo(Code.OK);
+        }
+        return start;
+    }
+
+    /** Until the version that the transaction left in the sound bucket, if any, is gone. */
+    private void outlive(long start) {
+        overwrite(inSound);
+        eventually(
+                "its version is removed",
+                () -> cluster.layout.safePoint() > start
+                        && cluster.running().stream()
+                                .flatMap(host -> host.disk().rows().everything(Range.ALL).stream())
+                                .noneMatch(
+                                        row -> row instanceof RowChange.Version version && version.start() == start));
+    }
+
+    private void overwrite(String key) {
+        long start = timestamp();
+        send(prewrite(key, start, key, "over"));
+        assertThat(send(commit(key, start, timestamp())).getCode()).isEqualTo(Code.OK);
+    }
+
+    private void overwriteFor(int seconds) {
+        String second = keyIn(sound, BUCKETS, "second");
+        for (int i = 0; i < 10 * seconds; i++) {
+            await(write(someone, "v" + world.now(), inSound, second));
+            world.run(100_000);
+        }
+    }
+
+    private String peek(String key) {
+        Response answer = send(getAt(key, timestamp()));
+        assertThat(answer.getCode()).isEqualTo(Code.OK);
+        return answer.getValue().toStringUtf8();
+    }
+
+    private static int rowsOf(Host host) {
+        return host.disk().rows().everything(Range.ALL).size();
+    }
+
+    private static long markers(Host host) {
+        return host.disk().rows().everything(Range.ALL).stream()
+                .filter(RowChange.CommitMarker.class::isInstance)
+                .count();
+    }
+}
