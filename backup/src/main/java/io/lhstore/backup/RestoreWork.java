@@ -49,9 +49,9 @@ final class RestoreWork implements Carrier.Work {
         }
         List<Range> ranges = Restorations.ranges(plan);
         List<Contents.Part> parts = partsIn(contents, ranges);
-        if (!inherited.getChecked()) {
+        if (!inherited.getChecked().equals(plan.getUrl())) {
             BackupCheck.run(contents, parts, crew, place, tally);
-            reached = inherited.toBuilder().setChecked(true).build();
+            reached = inherited.toBuilder().setChecked(plan.getUrl()).build();
         }
         tally.update(state -> state.clear());
 
@@ -75,7 +75,7 @@ final class RestoreWork implements Carrier.Work {
 
     private void reach(List<Integer> left, Map<Integer, Dispatcher.Result> results) {
         BitSet done = BitSet.valueOf(inherited.getDone().asReadOnlyByteBuffer());
-        RestoreCheckpoint.Builder next = inherited.toBuilder().setChecked(true);
+        RestoreCheckpoint.Builder next = inherited.toBuilder().setChecked(reached.getChecked());
         results.forEach((index, result) -> {
             done.set(left.get(index));
             next.setParts(next.getParts() + 1)
@@ -87,12 +87,13 @@ final class RestoreWork implements Carrier.Work {
 
     @Override
     public JobProgress.Builder progress(ErrandState state) {
+        RestoreCheckpoint before = state.getChecking() ? RestoreCheckpoint.getDefaultInstance() : inherited;
         return JobProgress.newBuilder()
                 .setCheckpoint(reached.toByteString())
                 .setChecking(state.getChecking())
-                .setKeys(inherited.getKeys() + state.getKeys())
-                .setBytes(inherited.getBytes() + state.getBytes())
-                .setPartsDone(inherited.getParts() + state.getPartsDone())
-                .setParts(inherited.getParts() + state.getParts());
+                .setKeys(before.getKeys() + state.getKeys())
+                .setBytes(before.getBytes() + state.getBytes())
+                .setPartsDone(before.getParts() + state.getPartsDone())
+                .setParts(before.getParts() + state.getParts());
     }
 }

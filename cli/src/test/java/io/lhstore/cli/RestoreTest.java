@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lhstore.backup.LocalBackups;
 import io.lhstore.client.Entry;
 import io.lhstore.client.Store;
+import io.lhstore.protocol.wire.ClusterJob.State;
 import io.lhstore.server.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -93,7 +94,11 @@ class RestoreTest {
     private void interrupt(Store store) {
         assertThatThrownBy(() -> LocalBackups.of(store)
                         .reporting(_ -> {
-                            if (!store.admin().restores().awaiting().isEmpty()) {
+                            if (store.admin()
+                                    .restores()
+                                    .newest()
+                                    .filter(job -> job.getState() == State.RUNNING)
+                                    .isPresent()) {
                                 throw new CancellationException();
                             }
                         })

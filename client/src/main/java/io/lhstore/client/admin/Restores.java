@@ -31,12 +31,16 @@ public final class Restores {
         this.cluster = cluster;
     }
 
-    /** The ranges that serve no keys, as far as their leaders answer: they have lost their data, or are being restored. */
+    /** The ranges that have lost their data, as far as their leaders answer. None during a whole restore, which fills all. */
     public List<Range> awaiting() {
         return awaiting(cluster.survey(Cluster.BRIEF));
     }
 
     static List<Range> awaiting(Survey survey) {
+        ClusterJob job = Restorations.running(survey.layout().jobs());
+        if (job != null && Restorations.isWhole(job.getRestore())) {
+            return List.of();
+        }
         RangeSet closed = new RangeSet();
         survey.infos().stream()
                 .flatMap(info -> info.getClosedList().stream())

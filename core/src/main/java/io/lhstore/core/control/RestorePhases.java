@@ -9,6 +9,7 @@ import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
 import io.lhstore.protocol.wire.GroupFact;
+import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -149,6 +150,11 @@ final class RestorePhases implements JobKind {
                     job.setState(job.getFailure().isEmpty() ? State.ABANDONED : State.FAILED);
                 }
             }
+        }
+        if (job.getState() != State.RUNNING) {
+            // The record stays in every delta of the table, and need only say whether there were ranges.
+            List<KeyGap> first = plan.getRangesList().stream().limit(1).toList();
+            plan.clearObservers().clearRanges().addAllRanges(first);
         }
         return null;
     }

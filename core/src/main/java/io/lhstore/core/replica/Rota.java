@@ -1,6 +1,7 @@
 package io.lhstore.core.replica;
 
 import io.lhstore.core.runtime.Context;
+import io.lhstore.protocol.Restorations;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.raft.Tuning;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Which replicas are visited at a heartbeat. One with nothing to do <em>rests</em>, until something happens to it or its
@@ -25,7 +27,8 @@ final class Rota {
     private long tableVersion;
     private long fence;
     private long observers;
-    private List<ClusterJob> jobs = List.of();
+    private long restoreRound;
+    private int restorePhase;
     private boolean fit = true;
 
     Rota(Context context, Replicas replicas, Tuning tuning) {
@@ -76,15 +79,19 @@ final class Rota {
             all.get(i).raft().repeatHeartbeat();
             rouse(all.get(i));
         }
+        ClusterJob restore = Objects.requireNonNullElse(
+                Restorations.running(context.layout.jobs()), ClusterJob.getDefaultInstance());
         boolean wasFit = fit;
         fit = context.fitness.isFit(context.self()) && !context.log.isStalled();
         if (fit != wasFit
-                || !jobs.equals(context.layout.jobs())
+                || restoreRound != restore.getRound()
+                || restorePhase != restore.getRestore().getPhaseValue()
                 || fence != context.layout.fence()
                 || observers != context.layout.observers().getVersion()) {
             observers = context.layout.observers().getVersion();
             fence = context.layout.fence();
-            jobs = context.layout.jobs();
+            restoreRound = restore.getRound();
+            restorePhase = restore.getRestore().getPhaseValue();
             all.stream().filter(replica -> replica.raft().leading() != null).forEach(this::rouse);
         }
         if (tableVersion != 0 && tableVersion != context.layout.version()) {
