@@ -48,7 +48,11 @@ final class Disaster {
         boolean strikesAgain = dice.chance(0.25);
         String trouble = "";
         for (long end = world.now() + PATIENCE; ; ) {
-            Violation.unless(world.now() < end, ("the recovery does not end: " + trouble)::toString);
+            String last = trouble;
+            Violation.unless(
+                    world.now() < end,
+                    () -> "the recovery does not end: " + last + "\n" + victims + " were struck, and "
+                            + new Health(cluster).groups());
             rescuer.killAt(
                     dice.chance(0.4) ? world.now() + 3 * SECOND + dice.scaled(MILLI, 3 * SECOND) : Long.MAX_VALUE);
             try {
@@ -68,6 +72,11 @@ final class Disaster {
                 }
             } catch (StoreException e) {
                 trouble = e.toString();
+                world.run(200 * MILLI);
+                if (world.now() > end - PATIENCE * 7 / 8) {
+                    // A node that reaches both sides can keep a group that is cut off alive.
+                    cutOff.forEach(Host::destroy);
+                }
                 world.trace("operator", () -> "** " + e);
             }
         }

@@ -144,6 +144,12 @@ final class Reporter {
             directive.setTable(membership.tables.forNode(layout, report.getTableVersion(), report.getTablePage()));
         }
         direct(report.getMember(), directive);
+        if (unanswered > PATIENCE && report.getTableVersion() > layout.version()) {
+            // With no control group, the newest table may be only on nodes that this one's doesn't list.
+            context.outbox.send(
+                    report.getMember().getAddress(),
+                    PeerMessage.newBuilder().setReport(report()).build());
+        }
     }
 
     private void direct(Member node, Directive.Builder directive) {
