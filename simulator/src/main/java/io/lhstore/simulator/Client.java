@@ -14,6 +14,7 @@ import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Latency;
 import io.lhstore.simulator.world.Loop;
 import io.lhstore.simulator.world.Processor;
+import io.lhstore.simulator.world.Sockets;
 import io.lhstore.simulator.world.Wires;
 import io.lhstore.simulator.world.Wires.Port;
 import io.lhstore.simulator.world.World;
@@ -28,6 +29,7 @@ final class Client implements Wires.Endpoint, Transport {
     final Port port;
 
     private final Cluster cluster;
+    private final Sockets sockets;
     private final String name;
     /** A dead process refuses connections; a machine without power says nothing. */
     private final boolean seesRefusals;
@@ -43,6 +45,7 @@ final class Client implements Wires.Endpoint, Transport {
         this.engine = new Engine(new KnownCluster(cluster.addresses()), options, dice.nextLong(), this);
         this.loop = new Loop(world, dice, Latency.steady(20), this::flush);
         this.port = cluster.wires.attach(name, this);
+        this.sockets = new Sockets(loop, cluster.wires, port);
         this.seesRefusals = dice.nextBoolean();
     }
 
@@ -80,8 +83,7 @@ final class Client implements Wires.Endpoint, Transport {
 
     @Override
     public void send(String address, Frame frame) {
-        loop.spend(Processor.toSend(frame));
-        cluster.wires.send(port, address, frame);
+        sockets.send(address, frame);
         if (seesRefusals && !cluster.host(address).isUp()) {
             world.after(MILLI, () -> submit(() -> engine.disconnected(address, "connection refused")));
         }

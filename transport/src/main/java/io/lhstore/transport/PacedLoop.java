@@ -2,18 +2,15 @@ package io.lhstore.transport;
 
 import io.netty.channel.SingleThreadIoEventLoop;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
  * An event loop that works in turns, as every loop of a node and of a client does. A turn reads every ready socket,
- * runs the timers and tasks, and sends what that has gathered. A loop that serves a crowd then rests as its {@link
- * Pace} says. With a few senders, their own batches do as much, and a rest would only add to every hop.
+ * runs the timers and tasks, and sends what that has gathered. Its {@link FlushPolicy} says what waits, and how long.
  */
 public abstract class PacedLoop extends SingleThreadIoEventLoop {
-    /** From this many clients on, frames carry so little that their system calls and wake-ups cost the most. */
-    public static final int CROWD = 32;
-
-    private final Pace pace = new Pace(System.nanoTime());
+    private final FlushPolicy policy = new FlushPolicy(System::nanoTime, this::turnAfter);
     private boolean busy;
     private long busySince;
 
@@ -29,28 +26,32 @@ public abstract class PacedLoop extends SingleThreadIoEventLoop {
         }
     }
 
-    /** From this loop's thread: whether a crowd keeps it busy. */
-    public final boolean isPaced() {
-        return pace.isOn() && servesCrowd();
+    /** From this loop's thread, which then has a turn to end. */
+    public final FlushPolicy policy() {
+        beginTurn();
+        return policy;
     }
 
-    protected abstract boolean servesCrowd();
+    /** How many clients it serves, or runs. */
+    protected abstract int clients();
 
-    /** Sends what the turn has gathered. */
+    /** Queues what the turn has gathered. */
     protected abstract void endTurn();
 
     protected void turnTook(long nanos) {}
+
+    private void turnAfter(long nanos) {
+        var unused = schedule(this::beginTurn, nanos, TimeUnit.NANOSECONDS);
+    }
 
     @Override
     protected final int runIo() {
         if (busy) {
             endTurn();
+            policy.writeDue();
             busy = false;
-            long now = System.nanoTime();
-            turnTook(now - busySince);
-            if (servesCrowd()) {
-                LockSupport.parkNanos(pace.restAfterTurn(busySince, now));
-            }
+            turnTook(System.nanoTime() - busySince);
+            LockSupport.parkNanos(policy.restAfterTurn(busySince, clients()));
         }
         return super.runIo();
     }

@@ -19,6 +19,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Sockets: epoll on Linux, and NIO elsewhere. */
@@ -67,6 +68,18 @@ public final class Transport {
                     }
                 })
                 .connect(address.host(), address.port());
+    }
+
+    /**
+     * The round trip of a connection that has just been made, as the kernel timed its handshake. It is 0 within a machine,
+     * where a slow handshake says only that the processors were busy.
+     */
+    public static long roundTripNanos(Channel channel) {
+        return channel instanceof EpollSocketChannel socket
+                        && socket.isActive()
+                        && !socket.localAddress().getAddress().equals(socket.remoteAddress().getAddress())
+                ? TimeUnit.MICROSECONDS.toNanos(socket.tcpInfo().rtt())
+                : 0;
     }
 
     /** The socket options of every connection, opened or accepted. */

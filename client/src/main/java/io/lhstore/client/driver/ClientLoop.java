@@ -43,8 +43,8 @@ final class ClientLoop extends PacedLoop {
     }
 
     @Override
-    protected boolean servesCrowd() {
-        return engines >= CROWD;
+    protected int clients() {
+        return engines;
     }
 
     /** From any thread. */

@@ -4,12 +4,12 @@ import io.lhstore.client.engine.Engine;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.transport.Address;
 import io.lhstore.transport.FrameDecoder;
-import io.lhstore.transport.Spacing;
+import io.lhstore.transport.FlushPolicy;
 import io.lhstore.transport.Tls;
 import io.lhstore.transport.Transport;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.EventLoop;
+import io.netty.channel.Channel;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,14 +21,14 @@ import org.jspecify.annotations.Nullable;
 
 /** An engine's sockets, opened on first use. Everything here runs on the engine's event loop. */
 final class Connections implements io.lhstore.client.engine.Transport {
-    private final EventLoop loop;
+    private final ClientLoop loop;
     private final @Nullable Tls tls;
     /** Queues an event for the engine, which must not be entered while it is sending. */
     private final Consumer<Consumer<Engine>> events;
 
     private final Map<String, Connection> open = new HashMap<>();
 
-    Connections(EventLoop loop, @Nullable Tls tls, Consumer<Consumer<Engine>> events) {
+    Connections(ClientLoop loop, @Nullable Tls tls, Consumer<Consumer<Engine>> events) {
         this.loop = loop;
         this.tls = tls;
         this.events = events;
@@ -57,7 +57,9 @@ final class Connections implements io.lhstore.client.engine.Transport {
         private final String address;
         private final List<Frame> untilConnected = new ArrayList<>();
         private @Nullable ChannelFuture connecting;
-        private boolean connected;
+        /** Once it is connected. */
+        private FlushPolicy.@Nullable Link link;
+
         private boolean answered;
         private boolean readWholeFrame;
 
@@ -68,9 +70,10 @@ final class Connections implements io.lhstore.client.engine.Transport {
 
         void connect() {
             connecting = Transport.connect(loop, Address.parse(address), tls, this);
+            Channel channel = connecting.channel();
             connecting.addListener(attempt -> {
                 if (attempt.isSuccess()) {
-                    connected = true;
+                    link = new FlushPolicy.Link(channel::flush, Transport.roundTripNanos(channel));
                     untilConnected.forEach(this::send);
                     untilConnected.clear();
                 } else {
@@ -81,10 +84,11 @@ final class Connections implements io.lhstore.client.engine.Transport {
         }
 
         void send(Frame frame) {
-            if (connected && connecting != null) {
+            if (link != null && connecting != null) {
                 var unused = connecting
                         .channel()
-                        .writeAndFlush(frame, connecting.channel().voidPromise());
+                        .write(frame, connecting.channel().voidPromise());
+                loop.policy().queued(link, false);
             } else {
                 untilConnected.add(frame);
             }
@@ -92,13 +96,8 @@ final class Connections implements io.lhstore.client.engine.Transport {
 
         void close() {
             if (connecting != null && connecting.channel().isRegistered()) {
-                var unused = connecting.channel().close();
+                var unused = connecting.channel().flush().close();
             }
-        }
-
-        @Override
-        public void channelActive(ChannelHandlerContext context) {
-            Spacing.apply(context.channel());
         }
 
         @Override

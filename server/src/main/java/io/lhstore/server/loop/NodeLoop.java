@@ -54,8 +54,8 @@ public final class NodeLoop extends PacedLoop {
     }
 
     @Override
-    protected boolean servesCrowd() {
-        return clients.getAsInt() >= CROWD;
+    protected int clients() {
+        return clients.getAsInt();
     }
 
     @Override

@@ -4,7 +4,9 @@ import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.transport.FrameDecoder;
-import io.lhstore.transport.Spacing;
+import io.lhstore.transport.FlushPolicy;
+import io.lhstore.transport.PacedLoop;
+import io.lhstore.transport.Transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -48,6 +50,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     @SuppressWarnings("NullAway.Init")
     private SendQueue queue;
+
+    @SuppressWarnings("NullAway.Init")
+    private FlushPolicy.Link link;
 
     /** The thread that has the socket, or null for the node's loop. */
     private volatile @Nullable SocketThread thread;
@@ -106,9 +111,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
         } else if (owner != null) {
             queue.count(frame.getSerializedSize(), false);
             owner.reply(this, frame);
-        } else if (!toPeer && network.loop().isPaced()) {
-            queue.count(frame.getSerializedSize(), false);
-            network.gatherer().send(this, frame);
         } else {
             send(frame);
         }
@@ -116,19 +118,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private void send(Frame frame) {
         queue.count(frame.getSerializedSize(), toPeer);
-        sendCounted(frame, false);
+        sendCounted(frame);
     }
 
-    /**
-     * The socket may have moved on while the frame was on its way to this thread.
-     *
-     * @param mayWait whether the frame may wait for the answers to the client's other requests
-     * @return whether it does: then call {@link #stopWaiting} soon
-     */
-    boolean sendCounted(Frame frame, boolean mayWait) {
+    /** The socket may have moved on while the frame was on its way to this thread. */
+    void sendCounted(Frame frame) {
         if (!channel.eventLoop().inEventLoop()) {
-            channel.eventLoop().execute(() -> sendCounted(frame, false));
-            return false;
+            channel.eventLoop().execute(() -> sendCounted(frame));
+            return;
         }
         sweepsSinceWrite = 0;
         if (frame.getSerializedSize() > 0) {
@@ -140,19 +137,22 @@ final class Connection extends ChannelInboundHandlerAdapter {
         for (int i = 0; unanswered > 0 && i < frame.getResponsesCount(); i++) {
             unanswered -= frame.getResponses(i).getCode() == Response.Code.PREVIEW ? 0 : 1;
         }
-        if (mayWait && unanswered > 0 && queue.bytes() < GATHERED_BYTES) {
-            return true;
+        FlushPolicy policy = ((PacedLoop) channel.eventLoop()).policy();
+        if (queue.bytes() < GATHERED_BYTES) {
+            policy.queued(link, unanswered > 0);
+        } else {
+            policy.writeNow(link);
         }
-        queue.flush(toPeer);
-        return false;
     }
 
-    /** An answer that is this late is not waited for again. */
-    void stopWaiting() {
-        if (queue.bytes() > 0 && channel.eventLoop().inEventLoop()) {
-            unanswered = 0;
-            queue.flush(false);
-        }
+    private FlushPolicy.Link newLink() {
+        return new FlushPolicy.Link(this::flush, Transport.roundTripNanos(channel));
+    }
+
+    /** An answer that has missed this write is not waited for again. */
+    private void flush() {
+        unanswered = 0;
+        queue.flush(toPeer);
     }
 
     /** What the old thread has read reaches the node before anything that the new one reads. */
@@ -197,7 +197,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         channel = context.channel();
         decoder = context.pipeline().get(FrameDecoder.class);
         queue = new SendQueue(channel, traffic, network::drained, this::fail);
-        Spacing.apply(channel);
+        link = newLink();
         network.opened(this);
         channel.closeFuture().addListener(closed -> {
             traffic.unfinishedBytes.addAndGet(-unfinishedBytes);
@@ -209,7 +209,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** An accepted connection is active before it has this handler, and one that this node opens only after. */
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        Spacing.apply(channel);
+        link = newLink();
     }
 
     @Override
@@ -335,6 +335,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing is left to do if closing fails.
     void close() {
-        channel.close();
+        channel.flush().close();
     }
 }

@@ -40,7 +40,6 @@ public final class NettyNetwork implements Network {
     private final LongObjectMap<Connection> connections = new LongObjectHashMap<>();
     private final Map<String, Peer> peers = new HashMap<>();
     private final SocketThreads socketThreads;
-    private final AnswerGatherer gatherer;
     private Consumer<String> peerLost = address -> {};
     private ObjLongConsumer<Frame> receiver = (frame, connection) -> {};
     private long lastNumber;
@@ -51,7 +50,6 @@ public final class NettyNetwork implements Network {
         this.requestNanos = requestNanos;
         this.traffic = new Traffic(config.bufferBytes());
         this.seats = new Seats(config.maxConnections(), Seats.openFileLimit(), traffic);
-        gatherer = new AnswerGatherer(loop);
         loop.countClientsWith(seats::clients);
         socketThreads = new SocketThreads(
                 loop,
@@ -118,7 +116,6 @@ public final class NettyNetwork implements Network {
     /** Ends a turn: hands the socket threads their frames. */
     public void flush() {
         socketThreads.sendReplies();
-        gatherer.limitWaits();
     }
 
     /** The address of the client on that connection. */
@@ -133,7 +130,7 @@ public final class NettyNetwork implements Network {
     }
 
     public Map<String, Long> metrics() {
-        return traffic.metrics(connections.size(), socketThreads.inUse());
+        return traffic.metrics(connections.size(), socketThreads.inUse(), loop.policy().pressure());
     }
 
     private void accept(Channel channel, Consumer<ChannelPipeline> http) {
@@ -208,10 +205,6 @@ public final class NettyNetwork implements Network {
 
     NodeLoop loop() {
         return loop;
-    }
-
-    AnswerGatherer gatherer() {
-        return gatherer;
     }
 
     SocketThreads socketThreads() {

@@ -3,6 +3,7 @@ package io.lhstore.server.net;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.server.loop.NodeLoop;
 import io.lhstore.storage.os.ThreadPriority;
+import io.lhstore.transport.FlushPolicy;
 import io.lhstore.transport.PacedLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.management.ManagementFactory;
@@ -34,7 +35,6 @@ final class SocketThread extends PacedLoop {
     private volatile long threadId;
 
     // This thread's.
-    private final AnswerGatherer gatherer = new AnswerGatherer(this);
     private List<Parcel> arrived = new ArrayList<>();
     private int arrivedBytes;
 
@@ -67,8 +67,8 @@ final class SocketThread extends PacedLoop {
     }
 
     @Override
-    protected boolean servesCrowd() {
-        return true;
+    protected int clients() {
+        return FlushPolicy.CROWD;
     }
 
     @Override
@@ -117,8 +117,6 @@ final class SocketThread extends PacedLoop {
     }
 
     private void send(List<Parcel> batch) {
-        beginTurn();
-        batch.forEach(parcel -> gatherer.send(parcel.connection, parcel.frame));
-        gatherer.limitWaits();
+        batch.forEach(parcel -> parcel.connection.sendCounted(parcel.frame));
     }
 }

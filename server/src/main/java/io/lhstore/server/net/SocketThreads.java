@@ -2,7 +2,7 @@ package io.lhstore.server.net;
 
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.server.loop.NodeLoop;
-import io.lhstore.transport.PacedLoop;
+import io.lhstore.transport.FlushPolicy;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
@@ -73,8 +73,8 @@ final class SocketThreads {
         int count = inUse.size();
         boolean busy = count == 0 ? loopLoad > LOOP_BUSY : threadLoad > THREAD_BUSY * count;
         boolean calm = count == 1 ? loopLoad + threadLoad < EASY : threadLoad < EASY * (count - 1);
-        calmReviews = count > 0 && (calm || clients < PacedLoop.CROWD) ? calmReviews + 1 : 0;
-        if (busy && clients >= PacedLoop.CROWD && count < most) {
+        calmReviews = count > 0 && (calm || clients < FlushPolicy.CROWD) ? calmReviews + 1 : 0;
+        if (busy && clients >= FlushPolicy.CROWD && count < most) {
             use(count + 1);
         } else if (calmReviews >= CALM_REVIEWS) {
             use(count - 1);

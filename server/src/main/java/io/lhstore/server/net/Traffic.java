@@ -37,10 +37,11 @@ final class Traffic {
         warnings = 0;
     }
 
-    synchronized Map<String, Long> metrics(long connections, long socketThreads) {
+    synchronized Map<String, Long> metrics(long connections, long socketThreads, double flushPressure) {
         return Map.of(
                 "connections", connections,
                 "socket_threads", socketThreads,
+                "flush_pressure_percent", Math.round(100 * flushPressure),
                 "connections_refused_total", connectionsRefused,
                 "frames_dropped_total", framesDropped,
                 "network_queued_bytes", queuedForPeers.sum() + queuedForClients.sum(),

@@ -260,6 +260,9 @@ public final class Host implements Wires.Endpoint {
     public void arrive(Port from, Frame frame) {
         Boot receiver = boot;
         if (receiver != null) {
+            if (frame.getFrom() == 0 && frame.getRequestsCount() > 0) {
+                receiver.sockets.asked(from, frame);
+            }
             receiver.loop.submit(
                     () -> exitIfRemoved(() -> receiver.node.receive(from.number(), frame)), Processor.toReceive(frame));
         } else if (refusing) {
@@ -326,6 +329,7 @@ public final class Host implements Wires.Endpoint {
     private final class Boot implements Network, Lanes.Owner {
         final Loop loop = new Loop(world, dice, hardware.loop(), this::flush);
         final Lanes lanes = new Lanes(world, dice, hardware, this);
+        final Sockets sockets = new Sockets(loop, wires, port);
         final Node node;
 
         Boot() {
@@ -349,14 +353,12 @@ public final class Host implements Wires.Endpoint {
 
         @Override
         public void send(String address, Frame frame) {
-            loop.spend(Processor.toSend(frame));
-            wires.send(port, address, frame);
+            sockets.send(address, frame);
         }
 
         @Override
         public void reply(long connection, Frame frame) {
-            loop.spend(Processor.toSend(frame));
-            wires.reply(port, connection, frame);
+            sockets.reply(connection, frame);
         }
 
         @Override

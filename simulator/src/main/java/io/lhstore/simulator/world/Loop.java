@@ -1,5 +1,6 @@
 package io.lhstore.simulator.world;
 
+import io.lhstore.transport.FlushPolicy;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,12 @@ import org.jspecify.annotations.Nullable;
  * takes no time until it is given a {@link Processor}. From then on, what comes during a turn waits for the next one.
  */
 public final class Loop {
+    /** In a microsecond, which is the world's unit. */
+    static final long NANOS = 1000;
+
+    final FlushPolicy policy;
+    int clients;
+
     private final World world;
     private final Dice dice;
     private final Latency gathering;
@@ -29,6 +36,8 @@ public final class Loop {
         this.dice = dice;
         this.gathering = gathering;
         this.flush = flush;
+        policy = new FlushPolicy(
+                () -> world.now() * NANOS, nanos -> world.after(Math.ceilDiv(nanos, NANOS), () -> submit(() -> {})));
     }
 
     /** Ticks that fall in a pause are merged into one. */
@@ -64,7 +73,7 @@ public final class Loop {
     }
 
     /** From the flush: the turn ends this much work later. */
-    public void spend(long work) {
+    void spend(long work) {
         sendingWork += work;
     }
 
@@ -126,6 +135,7 @@ public final class Loop {
 
     private void takeTurn(Processor on) {
         int count = inputs.size();
+        long start = world.now();
         inTurn = true;
         afterWork(on, waitingWork, () -> {
             for (int i = 0; i < count && !ended; i++) {
@@ -134,13 +144,20 @@ public final class Loop {
             sendingWork = 0;
             if (!ended) {
                 flush.run();
+                policy.writeDue();
             }
-            afterWork(on, sendingWork, () -> {
-                inTurn = false;
-                drain();
-            });
+            afterWork(on, sendingWork, () -> rest(policy.restAfterTurn(start * NANOS, clients) / NANOS));
         });
         waitingWork = 0;
+    }
+
+    private void rest(long micros) {
+        if (micros > 0) {
+            world.after(micros, () -> rest(0));
+        } else {
+            inTurn = false;
+            drain();
+        }
     }
 
     private void afterWork(Processor on, long work, Runnable next) {

@@ -108,14 +108,23 @@ public final class Wires {
     }
 
     public void send(Port from, String address, Frame frame) {
-        Port to = byAddress.get(address);
+        Port to = at(address);
         if (to != null) {
             send(from, to, frame);
         }
     }
 
-    public void reply(Port from, long connection, Frame frame) {
-        send(from, ports.get(Math.toIntExact(connection - 1)), frame);
+    @Nullable
+    Port at(String address) {
+        return byAddress.get(address);
+    }
+
+    Port numbered(long connection) {
+        return ports.get(Math.toIntExact(connection - 1));
+    }
+
+    long usualRoundTrip() {
+        return 2 * weather.latency.usual();
     }
 
     /** All that can be reached from the address see their connections to it reset, each after a delay of its own. */
@@ -134,7 +143,7 @@ public final class Wires {
         to.endpoint.arrive(from, frame);
     }
 
-    private void send(Port from, Port to, Frame whole) {
+    void send(Port from, Port to, Frame whole) {
         Frame frame = whole;
         for (Tap tap : taps) {
             frame = tap.pass(from, to, frame);

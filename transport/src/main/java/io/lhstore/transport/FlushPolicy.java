@@ -1,0 +1,132 @@
+package io.lhstore.transport;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+
+/**
+ * When one thread's sockets are written to. A write and a turn cost about the same however little they carry, so a busy
+ * thread lets frames gather. Every wait is in proportion to one <em>pressure</em>, which rises while the thread is busy
+ * and falls while it is not. A quiet thread never waits.
+ */
+public final class FlushPolicy {
+    /** From this many clients on, frames carry so little that their system calls and wake-ups cost the most. */
+    public static final int CROWD = 32;
+
+    /** At full pressure, a crowd's thread takes a turn this often. Whoever sends to it meanwhile need not wake it. */
+    static final long TURN_NANOS = 500_000;
+
+    /** At full pressure, a crowd's answers wait this long for the others that their client is owed. */
+    static final long ANSWER_NANOS = 1_500_000;
+
+    /** At full pressure, a link is written to once in its round trip, or in this if that is less. */
+    static final long GAP_NANOS = 4_000_000;
+
+    /** One transaction at a time keeps a thread less busy than this. */
+    private static final double BUSY_SHARE = 0.35;
+
+    private static final long WINDOW_NANOS = 20_000_000;
+    private static final int STEPS = 20;
+
+    /** A connection, with frames that have been queued and not written. */
+    public static final class Link {
+        private final Runnable write;
+        private final long roundTripNanos;
+        private long writtenAt = Long.MIN_VALUE / 2;
+
+        /** @param roundTripNanos 0 within a machine, where a wait would be long beside the way itself */
+        public Link(Runnable write, long roundTripNanos) {
+            this.write = write;
+            this.roundTripNanos = roundTripNanos;
+        }
+    }
+
+    private final LongSupplier nanos;
+    private final LongConsumer turnAfter;
+    private final Map<Link, Long> dueAt = new LinkedHashMap<>();
+    private long alarmAt = Long.MIN_VALUE;
+    private long windowStart;
+    private long busyNanos;
+    private int steps;
+    private boolean crowd;
+
+    /** @param turnAfter has the thread take a turn after that many nanoseconds */
+    public FlushPolicy(LongSupplier nanos, LongConsumer turnAfter) {
+        this.nanos = nanos;
+        this.turnAfter = turnAfter;
+        windowStart = nanos.getAsLong();
+    }
+
+    /** From 0 to 1. */
+    public double pressure() {
+        return (double) steps / STEPS;
+    }
+
+    /**
+     * Writes what the link has been given, now or at the end of a later turn.
+     *
+     * @param moreOwed whether its client waits for more answers, and so can do little with these alone
+     */
+    public void queued(Link link, boolean moreOwed) {
+        long now = nanos.getAsLong();
+        long due = Math.max(
+                link.writtenAt + atPressure(Math.min(link.roundTripNanos, GAP_NANOS)),
+                now + (moreOwed && crowd ? atPressure(ANSWER_NANOS) : 0));
+        if (due <= now) {
+            writeNow(link);
+        } else {
+            dueAt.merge(link, due, Math::min);
+        }
+    }
+
+    /** For a link that is about to close, or holds so much that its bytes cost more than the write. */
+    public void writeNow(Link link) {
+        dueAt.remove(link);
+        link.writtenAt = nanos.getAsLong();
+        link.write.run();
+    }
+
+    /** Call when a turn has queued all its frames. */
+    public void writeDue() {
+        if (dueAt.isEmpty()) {
+            return;
+        }
+        long now = nanos.getAsLong();
+        long next = Long.MAX_VALUE;
+        List<Link> due = new ArrayList<>();
+        for (Map.Entry<Link, Long> waiting : dueAt.entrySet()) {
+            if (waiting.getValue() <= now) {
+                due.add(waiting.getKey());
+            } else {
+                next = Math.min(next, waiting.getValue());
+            }
+        }
+        if (next != Long.MAX_VALUE && (alarmAt <= now || next < alarmAt)) {
+            alarmAt = next;
+            turnAfter.accept(next - now);
+        }
+        due.forEach(this::writeNow);
+    }
+
+    /** Call when a turn has ended. Returns how long to rest before the next, which may be negative. */
+    public long restAfterTurn(long start, int clients) {
+        long now = nanos.getAsLong();
+        crowd = clients >= CROWD;
+        busyNanos += now - start;
+        long window = now - windowStart;
+        if (window >= WINDOW_NANOS) {
+            boolean busy = busyNanos > BUSY_SHARE * window;
+            steps = (int) (busy ? Math.min(steps + 1, STEPS) : Math.max(steps - window / WINDOW_NANOS, 0));
+            windowStart = now;
+            busyNanos = 0;
+        }
+        return (crowd ? atPressure(TURN_NANOS) : 0) - (now - start);
+    }
+
+    private long atPressure(long fullNanos) {
+        return fullNanos * steps / STEPS;
+    }
+}

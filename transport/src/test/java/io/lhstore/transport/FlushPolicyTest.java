@@ -1,0 +1,90 @@
+package io.lhstore.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.transport.FlushPolicy.Link;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FlushPolicyTest {
+    private static final long TURN = 50_000;
+    private static final long ROUND_TRIP = 1_000_000;
+
+    private final List<Long> alarms = new ArrayList<>();
+    private final List<Long> writes = new ArrayList<>();
+    private long now;
+    private final FlushPolicy policy = new FlushPolicy(() -> now, after -> alarms.add(now + after));
+    private final Link far = new Link(() -> writes.add(now), ROUND_TRIP);
+    private final Link near = new Link(() -> writes.add(now), 0);
+
+    @Test
+    void aQuietThreadNeverWaits() {
+        assertThat(restAfterTurns(10_000, 4 * TURN, FlushPolicy.CROWD)).isNegative();
+        policy.queued(far, true);
+        policy.queued(far, true);
+        assertThat(writes).containsExactly(now, now);
+    }
+
+    @Test
+    void aCrowdsThreadRestsUntilItHasBeenQuiet() {
+        assertThat(restAfterTurns(30_000, 0, FlushPolicy.CROWD)).isEqualTo(FlushPolicy.TURN_NANOS - TURN);
+        now += 1_000_000_000;
+        assertThat(restAfterTurns(1, 0, FlushPolicy.CROWD)).isNegative();
+        assertThat(policy.pressure()).isZero();
+    }
+
+    @Test
+    void aFewClientsOnOneMachineNeverWait() {
+        assertThat(restAfterTurns(30_000, 0, 2)).isNegative();
+        policy.queued(near, true);
+        policy.queued(near, true);
+        assertThat(writes).containsExactly(now, now);
+    }
+
+    @Test
+    void aBusyThreadWritesToAnotherMachineOnceARoundTrip() {
+        restAfterTurns(30_000, 0, 2);
+        long first = now;
+        for (int i = 0; i < 5; i++) {
+            policy.queued(far, false);
+            policy.writeDue();
+            now += TURN;
+        }
+        assertThat(alarms).containsExactly(first + ROUND_TRIP);
+        ringAlarm();
+        assertThat(writes).containsExactly(first, first + ROUND_TRIP);
+    }
+
+    @Test
+    void answersWaitForTheLastOneButNotForLong() {
+        restAfterTurns(30_000, 0, FlushPolicy.CROWD);
+        policy.queued(near, true);
+        now += TURN;
+        policy.queued(near, false);
+        assertThat(writes).containsExactly(now);
+
+        long asked = now;
+        policy.queued(near, true);
+        now += TURN;
+        policy.queued(near, true);
+        policy.writeDue();
+        ringAlarm();
+        assertThat(writes).containsExactly(asked, asked + FlushPolicy.ANSWER_NANOS);
+    }
+
+    private void ringAlarm() {
+        now = alarms.get(alarms.size() - 1);
+        policy.writeDue();
+    }
+
+    private long restAfterTurns(int turns, long pause, int clients) {
+        long rest = 0;
+        for (int i = 0; i < turns; i++) {
+            now += TURN;
+            rest = policy.restAfterTurn(now - TURN, clients);
+            now += pause;
+        }
+        return rest;
+    }
+}
