@@ -58,6 +58,10 @@ class CatchUpFaultsTest extends Script {
         Runnable cure = new Limps(cluster).slowDisk(behind, 100 * MILLI);
         LongSupplier lag = () -> replica(leader(0), 0).orElseThrow().getApplied()
                 - replica(behind, 0).orElseThrow().getApplied();
+        // This disk only just keeps up while nothing is missing, so the replica is first made to miss something.
+        Runnable reconnect = isolate(behind.port());
+        overwrite(100);
+        reconnect.run();
         long longestLag = 0;
         for (long end = world.now() + 120 * SECOND; longestLag < 500 || lag.getAsLong() > 50; ) {
             assertThat(world.now()).as("it catches up under load").isLessThan(end);

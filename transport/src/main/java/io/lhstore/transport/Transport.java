@@ -70,16 +70,27 @@ public final class Transport {
                 .connect(address.host(), address.port());
     }
 
-    /**
-     * The round trip of a connection that has just been made, as the kernel timed its handshake. It is 0 within a machine,
-     * where a slow handshake says only that the processors were busy.
-     */
-    public static long roundTripNanos(Channel channel) {
-        return channel instanceof EpollSocketChannel socket
-                        && socket.isActive()
-                        && !socket.localAddress().getAddress().equals(socket.remoteAddress().getAddress())
-                ? TimeUnit.MICROSECONDS.toNanos(socket.tcpInfo().rtt())
-                : 0;
+    /** For a connection that has just been made. Its round trip is that of its handshake, as the kernel timed it. */
+    public static FlushPolicy.Link link(Channel channel, Runnable write) {
+        // Within a machine, a slow handshake says only that the processors were busy.
+        if (!(channel instanceof EpollSocketChannel socket)
+                || !socket.isActive()
+                || socket.localAddress()
+                        .getAddress()
+                        .equals(socket.remoteAddress().getAddress())) {
+            return new FlushPolicy.Link(write, 0);
+        }
+        Runnable writeAndDelayAcknowledgements = () -> {
+            // After a quiet spell Linux spends a packet on acknowledging each frame, though an answer is about to
+            // follow.
+            if (socket.isActive()) {
+                socket.config().setTcpQuickAck(false);
+            }
+            write.run();
+        };
+        return new FlushPolicy.Link(
+                writeAndDelayAcknowledgements,
+                TimeUnit.MICROSECONDS.toNanos(socket.tcpInfo().rtt()));
     }
 
     /** The socket options of every connection, opened or accepted. */

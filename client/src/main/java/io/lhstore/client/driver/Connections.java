@@ -3,13 +3,13 @@ package io.lhstore.client.driver;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.transport.Address;
-import io.lhstore.transport.FrameDecoder;
 import io.lhstore.transport.FlushPolicy;
+import io.lhstore.transport.FrameDecoder;
 import io.lhstore.transport.Tls;
 import io.lhstore.transport.Transport;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.Channel;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -73,7 +73,7 @@ final class Connections implements io.lhstore.client.engine.Transport {
             Channel channel = connecting.channel();
             connecting.addListener(attempt -> {
                 if (attempt.isSuccess()) {
-                    link = new FlushPolicy.Link(channel::flush, Transport.roundTripNanos(channel));
+                    link = Transport.link(channel, channel::flush);
                     untilConnected.forEach(this::send);
                     untilConnected.clear();
                 } else {
@@ -85,9 +85,8 @@ final class Connections implements io.lhstore.client.engine.Transport {
 
         void send(Frame frame) {
             if (link != null && connecting != null) {
-                var unused = connecting
-                        .channel()
-                        .write(frame, connecting.channel().voidPromise());
+                var unused =
+                        connecting.channel().write(frame, connecting.channel().voidPromise());
                 loop.policy().queued(link, false);
             } else {
                 untilConnected.add(frame);

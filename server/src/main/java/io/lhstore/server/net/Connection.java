@@ -3,8 +3,8 @@ package io.lhstore.server.net;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
-import io.lhstore.transport.FrameDecoder;
 import io.lhstore.transport.FlushPolicy;
+import io.lhstore.transport.FrameDecoder;
 import io.lhstore.transport.PacedLoop;
 import io.lhstore.transport.Transport;
 import io.netty.channel.Channel;
@@ -145,10 +145,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private FlushPolicy.Link newLink() {
-        return new FlushPolicy.Link(this::flush, Transport.roundTripNanos(channel));
-    }
-
     /** An answer that has missed this write is not waited for again. */
     private void flush() {
         unanswered = 0;
@@ -197,7 +193,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         channel = context.channel();
         decoder = context.pipeline().get(FrameDecoder.class);
         queue = new SendQueue(channel, traffic, network::drained, this::fail);
-        link = newLink();
+        link = Transport.link(channel, this::flush);
         network.opened(this);
         channel.closeFuture().addListener(closed -> {
             traffic.unfinishedBytes.addAndGet(-unfinishedBytes);
@@ -209,7 +205,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** An accepted connection is active before it has this handler, and one that this node opens only after. */
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        link = newLink();
+        link = Transport.link(channel, this::flush);
     }
 
     @Override

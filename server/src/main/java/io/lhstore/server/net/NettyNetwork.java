@@ -130,7 +130,8 @@ public final class NettyNetwork implements Network {
     }
 
     public Map<String, Long> metrics() {
-        return traffic.metrics(connections.size(), socketThreads.inUse(), loop.policy().pressure());
+        return traffic.metrics(
+                connections.size(), socketThreads.inUse(), loop.policy().pressure());
     }
 
     private void accept(Channel channel, Consumer<ChannelPipeline> http) {

@@ -39,7 +39,9 @@ public final class Sockets {
             socket.client = true;
             loop.clients++;
         }
-        socket.owed += (int) frame.getRequestsList().stream().filter(request -> request.getId() != 0).count();
+        socket.owed += (int) frame.getRequestsList().stream()
+                .filter(request -> request.getId() != 0)
+                .count();
     }
 
     private Socket socket(Port to) {
