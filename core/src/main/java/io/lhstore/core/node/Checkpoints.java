@@ -25,6 +25,12 @@ import java.util.List;
 final class Checkpoints {
     private static final double GOLDEN_RATIO = 0.618034;
 
+    /** Within the default retention time, after which the rows would be flushed anyway. */
+    private static final long EVERY_MILLIS = 50_000;
+
+    /** A log of less than this share of {@link Setting#CHECKPOINT_BYTES} is not worth a checkpoint at any age. */
+    private static final int LEAST_SHARE = 16;
+
     private final Context context;
     private final Environment environment;
     private final Replicas replicas;
@@ -33,6 +39,7 @@ final class Checkpoints {
     private final HighWater highWater;
     private final long everyBytes;
     private long logBytesAtLast;
+    private long lastAt;
     private boolean saving;
 
     private long replayedSequence;
@@ -89,7 +96,7 @@ final class Checkpoints {
         if (!context.log.wantsSync()) {
             return;
         }
-        if (saving || logBytes() < dueBytes()) {
+        if (saving || !isDue()) {
             context.log.sync();
             return;
         }
@@ -104,6 +111,7 @@ final class Checkpoints {
         long sequence = context.log.sync();
         saving = true;
         logBytesAtLast = context.log.totalBytes();
+        lastAt = context.clock.now();
         context.rows.change(new RowChange.SaveCheckpoint(
                 Encoding.of(checkpoint.setSequence(sequence).build()).with(Checkpoint.REPLICAS_FIELD_NUMBER, saved)));
         context.rows.afterWritten(() -> context.rows.inBulk(Rows::flush, () -> dropLog(sequence)));
@@ -113,8 +121,11 @@ final class Checkpoints {
      * Nodes under an even load would take every checkpoint at the same moment, and those that share a machine would
      * then be short of cores. So each takes its first one early, by a share that its id spreads evenly.
      */
-    private long dueBytes() {
-        return logBytesAtLast > 0 ? everyBytes : (long) (everyBytes * (1 - context.self() * GOLDEN_RATIO % 1));
+    private boolean isDue() {
+        double share = logBytesAtLast > 0 ? 1 : 1 - context.self() * GOLDEN_RATIO % 1;
+        long dueBytes = (long) ((double) everyBytes * share);
+        boolean isOld = context.clock.now() - lastAt >= (long) ((double) EVERY_MILLIS * share);
+        return logBytes() >= (isOld ? dueBytes / LEAST_SHARE : dueBytes);
     }
 
     private void dropLog(long sequence) {
