@@ -1,5 +1,7 @@
 # The safe point, as the control group sees it
 
+A bucket with no leader no longer stops it: see [clean-up-beside-a-lost-bucket.md](clean-up-beside-a-lost-bucket.md).
+
 ## The problem
 
 A commit record may be removed only when no lock anywhere still needs it to learn its fate. So the safe point needs proof

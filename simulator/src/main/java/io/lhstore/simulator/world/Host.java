@@ -335,7 +335,12 @@ public final class Host implements Wires.Endpoint {
         Boot() {
             loop.runOn(processor);
             disk.log().setWitness(batch -> witness.accept(batch));
-            disk.rows().setWitness(change -> rowWitness.accept(change));
+            disk.rows().setWitness(change -> {
+                if (change instanceof RowChange.CommitMarker) {
+                    world.count("commits kept for excused buckets", 1);
+                }
+                rowWitness.accept(change);
+            });
             node = new Node(
                     self,
                     seeds.get(),
