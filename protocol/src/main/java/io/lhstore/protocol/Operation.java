@@ -40,6 +40,8 @@ public enum Operation {
     FETCH_TABLE(Target.NODE, Stage.OTHER, Access.CLIENT, 1, Validation::none),
     INSPECT(Target.NODE, Stage.OTHER, Access.CLIENT, 1, Validation::none),
     TAKE_WORK(Target.NODE, Stage.OTHER, Access.CLIENT, 2, Validation::takeWork),
+    COORDINATE(Target.NODE, Stage.READ, Access.CLIENT, 3, CoordinateChecks::problem),
+    COORDINATE_COMMIT(Target.NODE, Stage.FINISH, Access.CLIENT, 3, CoordinateChecks::problem),
     INIT(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::none),
     ERRAND(Target.NODE, Stage.OTHER, Access.ADMIN, 2, Validation::none),
     // At level 1, since a cluster that has lost a majority can't finish an upgrade.
@@ -118,6 +120,7 @@ public enum Operation {
             case ENLIST -> ENLIST;
             case ASK_BACKLOG -> ASK_BACKLOG;
             case LOAD -> LOAD;
+            case COORDINATE -> request.getCoordinate().hasCommit() ? COORDINATE_COMMIT : COORDINATE;
             case ADMIN -> of(request.getAdmin());
             case OPERATION_NOT_SET -> request.getUnknownFields().isEmpty() ? PING : UNKNOWN;
         };

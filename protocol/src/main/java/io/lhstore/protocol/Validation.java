@@ -16,7 +16,7 @@ final class Validation {
     /** Leaves the oracle a century of room. */
     private static final long LARGEST_TIMESTAMP = 1L << 62;
 
-    private static final String MALFORMED_KEY =
+    static final String MALFORMED_KEY =
             "the key is malformed, or its row or column is over " + Limits.ROW_BYTES + " bytes";
 
     private Validation() {}
@@ -158,7 +158,7 @@ final class Validation {
                 : "the timestamp, bucket or forward count is out of range";
     }
 
-    private static boolean isTimestamp(long timestamp) {
+    static boolean isTimestamp(long timestamp) {
         return timestamp > 0 && timestamp < LARGEST_TIMESTAMP;
     }
 }
