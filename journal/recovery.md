@@ -58,6 +58,8 @@ checks was wrong. One run, on a busy machine.
 
 ## Not built: clean-up beside a lost bucket
 
+Superseded by [clean-up-beside-a-lost-bucket.md](clean-up-beside-a-lost-bucket.md).
+
 One bucket without a quorum still [stops the safe point](safe-point.md). Its locks may need commit records anywhere, and nobody
 alive knows all its locks. These designs were worked through, and none was built:
 

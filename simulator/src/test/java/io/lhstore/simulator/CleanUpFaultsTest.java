@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Wires;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -88,20 +88,10 @@ class CleanUpFaultsTest extends Script {
 
     @Test
     void aBucketThatOnlyClientsReachGoesOnTakingLocks() {
-        Host leader = leader(0);
-        List<Host> island = new ArrayList<>(pair);
-        island.add(leader);
-        List<Wires.Port> inside = island.stream().map(Host::port).toList();
-        // It can still ask the oracle, and be heard, but its reports are lost.
-        Wires.Tap deaf = (from, to, frame) -> inside.contains(from) || inside.contains(to)
-                ? frame.toBuilder().clearPeer().build()
-                : frame;
-        cluster.wires.tap(deaf);
         Hold<Request> news = hold(
                 Request.class,
                 request -> request.hasCheck() || request.getCommit().getSecondary());
-        eventually("it is excused", () -> cluster.layout.excused().contains(0));
-        seconds(3);
+        Wires.Tap deaf = excuseAlive();
 
         // The shorter key is the primary.
         String primary = keyIn(sound, BUCKETS, "");
@@ -157,6 +147,96 @@ class CleanUpFaultsTest extends Script {
         check.getCheckBuilder().setHeld(false).setAbort(Request.Check.Abort.ALWAYS);
         assertThat(send(check).getCode()).isEqualTo(Code.TOO_OLD);
         pair.forEach(Host::start);
+    }
+
+    @Test
+    void aLateSecondaryOfAnExcusedPrimaryIsKeptForProof() {
+        Wires.Tap deaf = excuseAlive();
+        String secondary = keyIn(sound, BUCKETS, "longer");
+        long commit = await(write(someone, "late", keyIn(0, BUCKETS, ""), secondary));
+        seconds(3);
+        assertThat(leader(sound).disk().rows().everything(Range.of(sound, 4)))
+                .anyMatch(row -> row instanceof RowChange.CommitMarker marker && marker.commit() == commit);
+        cluster.wires.untap(deaf);
+    }
+
+    @Test
+    void aSnapshotFromANodeThatKnowsOfNoExcusalIsMarkedByItsReceiver() {
+        Host sender = leader(sound);
+        Host receiver = followers(sound).stream()
+                .filter(host -> replica(host, 0).isEmpty())
+                .findFirst()
+                .orElseThrow();
+        long start = lockBoth(inSound);
+        pair.forEach(Host::crash);
+        send(commit(inSound, start, timestamp()));
+        Hold<PeerMessage> tables = hold(
+                        PeerMessage.class,
+                        message ->
+                                message.getDirective().getTable().getExcusal().getVersion() != 0)
+                .to(sender.port());
+        eventually("it is excused", () -> cluster.layout.excused().contains(0));
+        Hold<PeerMessage> parts = hold(PeerMessage.class, PeerMessage::hasSnapshotPart);
+        restartEmpty(receiver);
+        seconds(1);
+        parts.release();
+        eventually(
+                "it is refilled",
+                () -> replica(receiver, sound)
+                        .filter(replica -> replica.getProven())
+                        .isPresent());
+
+        assertThat(markers(sender)).isZero();
+        assertThat(markers(receiver)).isPositive();
+        tables.stopCatching();
+        pair.forEach(Host::start);
+    }
+
+    @Test
+    void aRecoveredBucketsLockLearnsOfItsCommit() {
+        long start = lockBoth(inSound);
+        pair.forEach(Host::destroy);
+        send(commit(inSound, start, timestamp()));
+        outlive(start);
+
+        assertThat(recover().casualties).isEmpty();
+        assertThat(peek(inLost)).isEqualTo("both");
+    }
+
+    @Test
+    void aRecoveryFindsProofWhoseVersionIsGone() {
+        long start = lockBoth(inLost);
+        String stuck = keyIn(sound, BUCKETS, "stuck");
+        send(prewrite(stuck, start, inLost, "both"));
+        pair.forEach(Host::destroy);
+        // As if the two had committed the primary by themselves.
+        Request.Builder secondary = commit(inSound, start, timestamp());
+        secondary.getCommitBuilder().setSecondary(true);
+        send(secondary);
+        outlive(start);
+
+        recover();
+        assertThat(List.of(peek(inLost), peek(stuck))).containsOnly("both");
+    }
+
+    private Rescuer recover() {
+        Rescuer rescuer = new Rescuer(cluster);
+        rescuer.recover();
+        return rescuer;
+    }
+
+    /** Bucket 0 keeps its quorum and its clients, but its nodes and the control group no longer hear each other. */
+    private Wires.Tap excuseAlive() {
+        List<Wires.Port> inside = cluster.layout.replicas(0).stream()
+                .map(id -> cluster.host(id).port())
+                .toList();
+        Wires.Tap deaf = (from, to, frame) -> inside.contains(from) || inside.contains(to)
+                ? frame.toBuilder().clearPeer().build()
+                : frame;
+        cluster.wires.tap(deaf);
+        eventually("it is excused", () -> cluster.layout.excused().contains(0));
+        seconds(3);
+        return deaf;
     }
 
     private long lockBoth(String primary) {
