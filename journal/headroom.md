@@ -15,7 +15,7 @@ never named, other programs' resends counted against a node, and a slow node was
 | **The control group moves leaders from busy nodes to calm ones, and evens out only among calm ones** | Built. The table is the only state. |
 
 Each order changes the estimate of both nodes at once, so the delay of the reports causes little overshoot. A pass orders 128 hand-overs at most, which at
-600 nodes is 580 a second. The bucket that has been in place for longest goes first, and a node keeps a quarter of its share, so one hot bucket is not passed round.
+600 nodes is 580 a second. Buckets that have been in place for longer go first, and a node keeps a quarter of its share, so one hot bucket is not passed round.
 
 Lateness alone can't tell a saturated sound node from an ill one: both have long turns. So a late node that is also saturated first loses three quarters of its
 leaders, and is called slow only if that does not help.
@@ -31,6 +31,8 @@ leaders, and is called slow only if that does not help.
    after 80 s, 0 to 424 leaders, and 45 nodes relieved. Nearly every loop was 60 to 72% busy, whether it led 72 buckets or 394, because a busier loop makes larger
    batches. The nodes that really fell behind were at 83 to 100%. So a node now gives only above 80% and takes only below 70%, and none gets more than 1.5 times the mean.
 5. **Stopping at the threshold.** The node then sat at 80.0%. It sheds down to 75%.
+6. **Ordering a hand-over to a node that is settling.** It stayed pending, and since splits go in order, the whole file stopped growing meanwhile.
+   Nodes now report that state, and are not chosen in it.
 
 A node's standing queue was the other candidate for the signal. It was not tried: it is zero until a node is overloaded, so it can't say who has room.
 

@@ -22,5 +22,5 @@ for the drains that count on it; one that is down now is too. The refusal says t
 
 ## Large files
 
-One seed in 50 now aims at 50 to 150 buckets or more, where the others aim at 2 to 14. A drain may have to move every bucket, one or two at a
+One seed in 50 now aims at 80 to 300 buckets, where the others aim at 2 to 14. A drain may have to move every bucket, one or two at a
 time and at 0.7 s each, so each bucket beyond 100 adds a second to the 60 s in which the cluster must come to rest.

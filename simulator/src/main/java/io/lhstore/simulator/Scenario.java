@@ -71,7 +71,7 @@ record Scenario(
                 nodes,
                 replicas,
                 dice.oneOf(1, 1, 1, 2, 3, 5),
-                Math.max(1, finalBytes / (dice.chance(LARGE_FILE_SHARE) ? dice.scaled(50, 150) : dice.scaled(2, 14))),
+                Math.max(1, finalBytes / (dice.chance(LARGE_FILE_SHARE) ? dice.scaled(80, 300) : dice.scaled(2, 14))),
                 dice.oneOf(0, 300, 1500, 5000, 600_000),
                 drawSettings(dice, faults),
                 rows,

@@ -1,6 +1,7 @@
 package io.lhstore.core.control;
 
 import io.lhstore.protocol.wire.Placement;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -33,7 +34,7 @@ final class LeaderBalancer {
 
     /** For a new leader. */
     static final Comparator<NodeLoad> LEAST_LOADED_FIRST = NodeLoad.FITTEST_FIRST
-            .thenComparing(host -> host.overloaded)
+            .thenComparing(host -> host.overloaded || host.settling)
             .thenComparingDouble(host -> host.headroom.pressure())
             .thenComparingDouble(host -> host.leaderShare);
 
@@ -96,30 +97,31 @@ final class LeaderBalancer {
         }
     }
 
-    /** The bucket that has been in place for longest goes first, so a hot one is not passed on and on. */
+    /** Buckets that have been in place for longer go first, so a hot one is not passed on and on. */
     private @Nullable HandOver forHeadroom(NodeLoad giver) {
         if (!giver.headroom.isShort()
                 || giver.handingOver > giver.leaders * MOST_PENDING
                 || !anyNear(giver, host -> canHelp(host, 0))) {
             return null;
         }
-        HandOver best = null;
+        List<HandOver> possible = new ArrayList<>();
         for (Placement placement : movable(giver)) {
             double share = Plan.share(placement);
-            if (giver.leaderShare - share >= LEAST_SHARE * meanShare
-                    && (best == null || placement.getVersion() < best.placement.getVersion())) {
-                best = plan.hosts(placement).stream()
+            if (giver.leaderShare - share >= LEAST_SHARE * meanShare) {
+                plan.hosts(placement).stream()
                         .filter(host -> canHelp(host, share))
-                        .min(LEAST_LOADED_FIRST)
-                        .map(taker -> new HandOver(placement, taker))
-                        .orElse(best);
+                        .forEach(taker -> possible.add(new HandOver(placement, taker)));
             }
         }
-        return best;
+        return possible.stream()
+                .sorted(Comparator.comparingLong(handOver -> handOver.placement.getVersion()))
+                .limit((possible.size() + 1) / 2)
+                .min(Comparator.comparing(HandOver::taker, LEAST_LOADED_FIRST))
+                .orElse(null);
     }
 
     private boolean canHelp(NodeLoad taker, double share) {
-        return isCalm(taker, share) && !taker.warming && taker.leaderShare + share <= MOST_SHARE * meanShare;
+        return isCalm(taker, share) && taker.leaderShare + share <= MOST_SHARE * meanShare;
     }
 
     /** Not of what a slow node has lent, which will soon go back or move for good. */
@@ -143,7 +145,7 @@ final class LeaderBalancer {
     }
 
     private static boolean isCalm(NodeLoad taker, double share) {
-        return taker.fit() && !taker.overloaded && taker.headroom.hasRoomFor(share);
+        return taker.fit() && !taker.overloaded && !taker.settling && taker.headroom.hasRoomFor(share);
     }
 
     private boolean over(NodeLoad host) {

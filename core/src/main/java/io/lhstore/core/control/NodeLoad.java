@@ -37,6 +37,8 @@ final class NodeLoad {
     boolean staysSlow;
     /** Its process has only just started. */
     boolean warming;
+    /** It would put a hand-over off, which would hold up that bucket's split and all after it. */
+    boolean settling;
 
     final Headroom headroom = new Headroom(this);
     final Absences absences;

@@ -96,6 +96,7 @@ final class Roster {
         host.absences.heard(now - host.heardAt, now);
         host.heardAt = now;
         host.oldestView = report.getOldestView();
+        host.settling = report.getVitals().getSettling();
         host.warming = report.getVitals().getWarming();
         host.headroom.hear(report.getVitals().getBusy());
         host.diskTight = report.getVitals().getDiskTight();

@@ -119,6 +119,7 @@ final class Probes {
         Vitals.Builder vitals = Vitals.newBuilder()
                 .setProbesAnswered(answered)
                 .setStalledMillis(stalledMillis)
+                .setSettling(replicas.isSettling())
                 .setWarming(context.now() < WARM_UP_MILLIS);
         long busyBefore = busyMicros;
         busyMicros = context.surroundings.busyMicros();
