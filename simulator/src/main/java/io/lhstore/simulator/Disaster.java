@@ -82,6 +82,12 @@ final class Disaster {
         }
         rescuer.killAt(Long.MAX_VALUE);
         reconnection().run();
+        world.run(5 * SECOND);
+        // Some of the new nodes may have joined the side that was given up.
+        while (cluster.hosts().stream().filter(this::holdsBuckets).count()
+                < Math.max(3, cluster.layout.parameters().getReplicas())) {
+            cluster.add(Member.Role.ANY);
+        }
     }
 
     private void strike() {
@@ -98,8 +104,7 @@ final class Disaster {
         if (cluster.running().stream()
                 .noneMatch(host -> !struck.contains(host)
                         && !victims.contains(host)
-                        && !cluster.isSpared(host)
-                        && host.self().getRole() == Member.Role.ANY
+                        && holdsBuckets(host)
                         && host.inspect().getTableVersion() > 0)) {
             return;
         }
@@ -132,6 +137,10 @@ final class Disaster {
         }
     }
 
+    private boolean holdsBuckets(Host host) {
+        return !host.isDestroyed() && !cluster.isSpared(host) && host.self().getRole() == Member.Role.ANY;
+    }
+
     private Runnable reconnection() {
         List<Wires.Cut> repaired = List.copyOf(cuts);
         return () -> repaired.forEach(Wires.Cut::repair);
@@ -150,8 +159,7 @@ final class Disaster {
 
     /** No disk is an old copy, and a group that has lost a node waits for that word after a restart of another. */
     private void keepTrusting() {
-        cluster.running().stream()
-                .filter(host -> !cutOff.contains(host))
+        cluster.running()
                 .forEach(host -> cluster.admin(host, AdminRequest.newBuilder().setTrust(true)));
         world.after(2 * SECOND, this::keepTrusting);
     }

@@ -166,6 +166,7 @@ public final class Simulation {
         operator.keepRemovingTheDead();
         world.await(PATIENCE, workload::unfinished);
         serveAgain(new Rescuer(cluster));
+        world.run(SECOND);
         losses.check();
         cluster.hosts().forEach(Host::retire);
     }

@@ -5,6 +5,7 @@ import static io.lhstore.simulator.world.World.SECOND;
 
 import io.lhstore.checker.History;
 import io.lhstore.client.engine.CommitStage;
+import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Options;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Violation;
@@ -32,6 +33,7 @@ final class Workload {
     private BooleanSupplier mayWrite = () -> true;
     private int names;
     private boolean stopped;
+    private boolean lossy;
 
     Workload(Cluster cluster, Scenario scenario) {
         this.cluster = cluster;
@@ -106,7 +108,12 @@ final class Workload {
         if (!timestamps.isEmpty() && dice.chance(0.25)) {
             // At a commit's timestamp its writes are invisible, and one later they are visible.
             int back = (int) dice.scaled(1, timestamps.size());
-            return worker.readAt(timestamps.get(timestamps.size() - back) + dice.between(0, 1), programs.reader());
+            return worker.readAt(timestamps.get(timestamps.size() - back) + dice.between(0, 1), programs.reader())
+                    .exceptionallyCompose(failure ->
+                            // An oracle that was given up may have issued it, and be ahead of the new one.
+                            lossy && Engine.cause(failure) instanceof IllegalArgumentException
+                                    ? CompletableFuture.completedFuture(null)
+                                    : CompletableFuture.failedFuture(failure));
         }
         return worker.transact(programs.reader(), false);
     }
@@ -129,6 +136,7 @@ final class Workload {
 
     /** {@link #check} then no longer applies. */
     void expectLosses() {
+        lossy = true;
         programs.expectLosses();
     }
 

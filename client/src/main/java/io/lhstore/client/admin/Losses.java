@@ -38,9 +38,8 @@ final class Losses {
 
     private static final int FEATURE_LEVEL = 3;
 
-    private static final Comparator<Copy> BY_HISTORY = Comparator.comparingInt(
-                    (Copy copy) -> Generations.of(copy.replica.getLastIndex()))
-            .thenComparingLong(copy -> copy.replica.getLastTerm())
+    private static final Comparator<Copy> BY_HISTORY = Comparator.comparingLong(
+                    (Copy copy) -> copy.replica.getLastTerm())
             .thenComparingLong(copy -> copy.replica.getLastIndex());
 
     private final Layout layout;
@@ -50,6 +49,9 @@ final class Losses {
     private final Set<Integer> led = new HashSet<>();
     private final Map<Integer, Copy> survivors = new HashMap<>();
     private final List<LostGroup> losses = new ArrayList<>();
+
+    /** What a recovery that is under way is to rebuild. */
+    private final Map<Integer, LostGroup> unfinished = new HashMap<>();
 
     /** Why it can't be told yet what is lost. */
     private final Set<String> obstacles = new LinkedHashSet<>();
@@ -64,6 +66,11 @@ final class Losses {
                 .setCluster(layout.parameters().getCluster())
                 .build();
         generation = Generations.of(Math.max(layout.version(), layout.recovery().getFirstIndex()));
+        if (RecoveryPlans.isRunning(layout.recovery())) {
+            layout.recovery().getGroupsList().stream()
+                    .filter(planned -> planned.getHost() != 0)
+                    .forEach(planned -> unfinished.put(planned.getGroup(), planned));
+        }
         for (NodeInfo info : view.nodes()) {
             nodes.put(info.getMember().getId(), info);
             led.addAll(info.getLeadsList());
@@ -100,7 +107,7 @@ final class Losses {
                 && RecoveryPlans.id(plan) == Lineages.current(lineage)
                 && plan.getLostList().containsAll(silentLost())
                 && losses.stream()
-                        .allMatch(loss -> RecoveryPlans.find(plan, loss.getGroup())
+                        .allMatch(loss -> planned(loss.getGroup())
                                 .filter(planned -> isStillAhead(plan, planned) && isSame(planned, loss))
                                 .isPresent());
     }
@@ -128,15 +135,15 @@ final class Losses {
                 .setFirstIndex(Generations.first(generation + 1))
                 .setTableVersion(layout.version());
         List<LostGroup> groups = new ArrayList<>(losses);
-        RecoveryPlan unfinished = layout.recovery();
-        if (RecoveryPlans.isRunning(unfinished)) {
-            unfinished.getGroupsList().stream()
+        RecoveryPlan last = layout.recovery();
+        if (RecoveryPlans.isRunning(last)) {
+            last.getGroupsList().stream()
                     .filter(earlier -> losses.stream()
                             .noneMatch(loss -> loss.getGroup() == earlier.getGroup()
                                     && !Generations.isReplaced(earlier.getIndex(), loss.getIndex())))
                     .forEach(earlier ->
                             groups.add(earlier.toBuilder().clearHost().build()));
-            unfinished.getTransactionsList().stream()
+            last.getTransactionsList().stream()
                     .filter(StrandedTransaction::getDecided)
                     .forEach(plan::addTransactions);
         }
@@ -180,6 +187,10 @@ final class Losses {
         if (survivor != null && group != Groups.CONTROL) {
             return survivor.node;
         }
+        Optional<Integer> planned = plannedHost(group).filter(nodes::containsKey);
+        if (planned.isPresent() && group != Groups.CONTROL) {
+            return planned.get();
+        }
         Comparator<NodeInfo> preference = group == Groups.CONTROL
                 ? Comparator.comparing(info -> info.getMember().getRole() == Member.Role.ANY)
                 : Comparator.comparing((NodeInfo info) ->
@@ -195,13 +206,32 @@ final class Losses {
                 .getId();
     }
 
+    /** It may rebuild the group at any moment, so no other node must be told to. */
+    private Optional<Integer> plannedHost(int group) {
+        return planned(group).map(LostGroup::getHost);
+    }
+
+    private boolean isPlannedSurvivor(int group, Copy copy) {
+        return planned(group)
+                .filter(planned -> planned.getSurvivor() == copy.node
+                        && Generations.of(planned.getIndex()) == Generations.of(copy.replica.getLastIndex())
+                        && planned.getIndex() <= copy.replica.getLastIndex())
+                .isPresent();
+    }
+
+    private Optional<LostGroup> planned(int group) {
+        return Optional.ofNullable(unfinished.get(group));
+    }
+
     /** Adds the children that the table does not list yet to those still to be examined. */
     private void examine(Placement placement, Map<Integer, Placement> later) {
         int group = placement.getGroup();
         generation = Math.max(generation, Generations.of(placement.getConfigIndex()));
         Copy best = copies.getOrDefault(group, List.of()).stream()
                 .filter(copy -> !Generations.isReplaced(copy.replica.getLastIndex(), placement.getConfigIndex()))
-                .max(BY_HISTORY)
+                .max(Comparator.comparingInt((Copy copy) -> Generations.of(copy.replica.getLastIndex()))
+                        .thenComparing(copy -> isPlannedSurvivor(group, copy))
+                        .thenComparing(BY_HISTORY))
                 .orElse(null);
         boolean knowsMore = best != null && best.replica.getLastIndex() >= placement.getConfigIndex();
         List<Integer> voters = best != null && knowsMore
@@ -236,13 +266,23 @@ final class Losses {
         }
         // Any node may have the newest table, or know of the highest timestamp.
         Stream<Integer> needed = Groups.isBucket(group)
-                ? Stream.of(voters, placement.getReplicasList(), placement.getTargetList())
+                ? Stream.of(
+                                voters,
+                                placement.getReplicasList(),
+                                placement.getTargetList(),
+                                plannedHost(group).stream().toList())
                         .flatMap(List::stream)
                 : layout.members().stream().map(Member::getId);
         needed.filter(id -> !nodes.containsKey(id) && !lost.contains(id) && !isRemoved(id))
                 .forEach(id ->
                         obstacles.add("node %d does not answer, and %s needs it: bring it back, or add it to --lost"
                                 .formatted(id, Groups.name(group))));
+        // Its answer may be older than the move or the rebuilding that the table shows.
+        placement.getReplicasList().stream()
+                .filter(id -> Groups.isBucket(group)
+                        && nodes.containsKey(id)
+                        && nodes.get(id).getTableVersion() < placement.getVersion())
+                .forEach(id -> obstacles.add("node " + id + " has yet to get the newest table"));
         emptied.stream()
                 .filter(id -> !lost.contains(id))
                 .forEach(id -> obstacles.add("node %d has lost its copy of %s: put its disk back, or add it to --lost"

@@ -152,6 +152,15 @@ public final class Recovery {
             }
         }
         Losses losses = new Losses(view, lost);
+        if (losses.obstacle().isPresent()) {
+            link.pause(SECOND_LOOK_MILLIS);
+            view = link.look(Cluster.FULL);
+            losses = new Losses(view, lost);
+        }
+        return plan(view, losses, lost);
+    }
+
+    private Optional<Plan> plan(View view, Losses losses, Collection<Integer> lost) {
         losses.obstacle().ifPresent(obstacle -> {
             throw new UnavailableException(obstacle);
         });

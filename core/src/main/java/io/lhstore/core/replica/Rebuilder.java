@@ -12,6 +12,7 @@ import io.lhstore.protocol.wire.BucketState;
 import io.lhstore.protocol.wire.Ceiling;
 import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Table;
 import java.util.HashSet;
@@ -75,7 +76,9 @@ public final class Rebuilder {
     private boolean isAsShown(LostGroup lost, Map<Integer, LostGroup> earlier) {
         Replica replica = replicas.encounter(lost.getGroup());
         if (lost.getSurvivor() == 0) {
-            return true;
+            // Only a group that is alive changes its voters.
+            Placement placement = context.layout.placement(lost.getGroup());
+            return placement == null || placement.getConfigIndex() <= lost.getIndex();
         } else if (replica.machine() == null) {
             // Its rows are still its parent's.
             LostGroup parent = lost.getGroup() > 0 ? earlier.get(Lh.parent(lost.getGroup())) : null;
