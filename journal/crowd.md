@@ -94,6 +94,8 @@ A forced rest of 1 ms gave 80 ms in that run, and nothing in a second one.
 
 ## Overload
 
+Superseded by [admission.md](admission.md): the client's window is gone.
+
 Offered 14,000 a second on 4 cores, the released version committed 2,587, and this one without admission 2,771 to 4,659, where a closed loop does 5,000 to 9,000. Work in
 progress grows until locks need renewing, requests are sent back after a second, and readers ask about locks. A node's `request-limit` is far too high to help, and a refusal
 costs a frame, as the work would. So the client holds back, by a window on its calls in progress: 7,722 and 9,192 a second in two runs. On 12 cores, 50,000 offered gave 23,293, against

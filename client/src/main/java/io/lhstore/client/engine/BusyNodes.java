@@ -91,10 +91,10 @@ final class BusyNodes {
 
     /** Every frame tells its sender's delay. */
     void heard(Peer node, int delayMillis) {
-        node.startDelayMillis = delayMillis;
+        long until = timers.now() + MEMORY_MILLIS + delayMillis / 2;
+        node.asksForDelay(delayMillis, until);
         if (delayMillis > 0) {
-            node.busyUntil = timers.now() + MEMORY_MILLIS + delayMillis / 2;
-            anyBusyUntil = Math.max(anyBusyUntil, node.busyUntil);
+            anyBusyUntil = Math.max(anyBusyUntil, until);
         }
     }
 
@@ -115,9 +115,9 @@ final class BusyNodes {
         Peer busiest = null;
         int delay = 0;
         for (Peer node : waiter.nodes) {
-            if (node.startDelayMillis > delay && timers.now() < node.busyUntil) {
+            if (node.startDelayMillis(timers.now()) > delay) {
                 busiest = node;
-                delay = node.startDelayMillis;
+                delay = node.startDelayMillis(timers.now());
             }
         }
         long waited = timers.now() - waiter.since;

@@ -38,14 +38,23 @@ final class Peer {
     boolean unconfirmed;
 
     /** What it last asked of new transactions, and until when that counts. */
-    int startDelayMillis;
+    private int startDelayMillis;
 
-    long busyUntil;
+    private long busyUntil;
 
     boolean urgent;
 
     Peer(String address) {
         this.address = address;
+    }
+
+    void asksForDelay(int millis, long until) {
+        startDelayMillis = millis;
+        busyUntil = until;
+    }
+
+    int startDelayMillis(long now) {
+        return now < busyUntil ? startDelayMillis : 0;
     }
 
     void fellSilent() {

@@ -26,6 +26,7 @@ final class Peers {
     private static final int PING_MILLIS = 150;
     private static final int SUSPECT_MILLIS = 400;
     private static final int SUSPECT_PING_MILLIS = 500;
+    private static final int MOST_ALLOWANCE_MILLIS = 1000;
 
     /** Each node that was taken for silent and then answered adds this to the patience with all, for a while. */
     private static final int FALSE_ALARM_MILLIS = 200;
@@ -186,7 +187,7 @@ final class Peers {
     void watchSilence(long ownPause) {
         for (Peer peer : open) {
             peer.quietSince = Math.min(timers.now(), peer.quietSince + ownPause);
-            long silence = peer.waiting > peer.parked ? timers.now() - peer.quietSince : 0;
+            long silence = peer.waiting > peer.parked ? timers.now() - peer.quietSince - allowance(peer) : 0;
             if (silence >= PING_MILLIS) {
                 pingEvery(peer, peer.suspect ? SUSPECT_PING_MILLIS : PING_MILLIS);
             }
@@ -194,6 +195,11 @@ final class Peers {
                 peer.fellSilent();
             }
         }
+    }
+
+    /** A node that says it is overloaded is slow to answer, and pings from every client would finish it off. */
+    private int allowance(Peer peer) {
+        return Math.min(peer.startDelayMillis(timers.now()), MOST_ALLOWANCE_MILLIS);
     }
 
     private void pingEvery(Peer peer, int millis) {

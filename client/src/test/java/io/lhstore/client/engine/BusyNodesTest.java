@@ -6,6 +6,7 @@ import static io.lhstore.client.engine.Script.writes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.client.UnavailableException;
+import io.lhstore.protocol.wire.Request;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,23 @@ class BusyNodesTest {
                 .isInstanceOf(UnavailableException.class)
                 .hasMessage("overloaded: 1 asks new transactions to wait 5000 ms");
         script.expect();
+    }
+
+    @Test
+    void aNodeThatSaysItIsOverloadedIsGivenLongerToAnswer() {
+        leaderAsksFor(1000);
+        script.paused.add(1);
+        var unused = script.engine.call(
+                null,
+                Engine.request(key("a"), 1)
+                        .setGet(Request.Get.getDefaultInstance())
+                        .build(),
+                30_000);
+        script.expectOne("1 get a");
+        script.pass(1300);
+        script.expect();
+        script.pass(200);
+        script.expectOne("2 get a");
     }
 
     @Test

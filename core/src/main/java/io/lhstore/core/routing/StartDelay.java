@@ -18,9 +18,13 @@ final class StartDelay {
 
     /** The delay's growth with a queue of twice the target. */
     private static final double GAIN = 0.5;
+    /** A transaction waits in about so many queues. To add them to the delay slows the starts as soon as a queue grows. */
+    private static final int DAMPING = 6;
     /** At this growth no transaction starts. */
     private static final double FASTEST_GROWTH = 2;
-    /** Each such time without a queue makes the delay fall faster. */
+    /** After this long without a queue, the delay falls faster with each {@link #CALM_MILLIS}. */
+    private static final int PATIENCE_MILLIS = 1000;
+
     private static final double CALM_MILLIS = 250;
 
     private static final int LONGEST_STEP_MILLIS = 1000;
@@ -58,12 +62,15 @@ final class StartDelay {
         if (excess > -0.5) {
             queuedAt = now;
         }
-        double growth = Math.min(FASTEST_GROWTH, GAIN * excess * (1 + (now - queuedAt) / CALM_MILLIS));
+        double growth = Math.min(
+                FASTEST_GROWTH, GAIN * excess * (1 + Math.max(0, now - queuedAt - PATIENCE_MILLIS) / CALM_MILLIS));
         millis = Math.clamp(millis + growth * step, 0, LONGEST_MILLIS);
     }
 
     int millis() {
-        return (int) millis;
+        return millis == 0
+                ? 0
+                : (int) Math.clamp(millis + DAMPING * (standingMillis - targetMillis), 0, LONGEST_MILLIS);
     }
 
     /** The shortest queue of the window. */

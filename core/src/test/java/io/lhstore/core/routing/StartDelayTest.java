@@ -24,7 +24,7 @@ class StartDelayTest {
         assertThat(delay.millis()).isZero();
         turns(2, 2 * TARGET, 50);
         turns(100, 2 * TARGET, 50);
-        assertThat(delay.millis()).isEqualTo(100 * (2 * TARGET + 10) / 2);
+        assertThat(delay.millis()).isEqualTo(100 * (2 * TARGET + 10) / 2 + 6 * TARGET);
     }
 
     @Test
@@ -35,10 +35,10 @@ class StartDelayTest {
     }
 
     @Test
-    void tenSecondsOfDelayAreForgottenWithinFour() {
+    void tenSecondsOfDelayAreForgottenWithinFive() {
         turns(27, 190, 50);
         assertThat(delay.millis()).isGreaterThan(9000);
-        turns(400, 0, 50);
+        turns(500, 0, 50);
         assertThat(delay.millis()).isZero();
     }
 

@@ -21,10 +21,14 @@ public final class Overload extends Experiment {
     @Option(names = "--seconds")
     private int seconds = 60;
 
+    @Option(names = "--warm-up", paramLabel = "SECONDS")
+    private int warmUpSeconds = 60;
+
     @Override
     void conduct(Lab lab) {
         Crawl crawl = lab.loadedCrawl(Dataset.crawl(pages));
-        lab.warmUp(crawl);
+        // On saturated cores, the compilers take this long.
+        closedLoop(lab, crawl, warmUpSeconds);
         double peak = closedLoop(lab, crawl, 2 * SHORT_SECONDS).perSecond();
         lab.score.report("peak, in a closed loop, transactions a second", peak);
 
