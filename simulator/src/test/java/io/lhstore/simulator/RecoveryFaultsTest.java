@@ -28,6 +28,7 @@ import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
@@ -574,6 +575,34 @@ class RecoveryFaultsTest extends Script {
         verdict.stopCatching();
         rescuer.await(plan);
         assertThat(peek(other)).isEqualTo(peek(primary));
+    }
+
+    @Test
+    void anAnswerThatIsOlderThanTheTableMakesNoPlan() {
+        startWith(5, 1);
+        doomed.forEach(Host::destroy);
+        Rescuer rescuer = new Rescuer(cluster);
+        seconds(5);
+        Recovery.View before =
+                rescuer.look(Request.Inspect.newBuilder().setAllReplicas(true).build());
+        rescuer.recover();
+        Recovery.Link mixed = new Recovery.Link() {
+            @Override
+            public Recovery.View look(Request.Inspect what) {
+                return new Recovery.View(rescuer.look(what).layout(), before.nodes());
+            }
+
+            @Override
+            public Response ask(String address, Request request) {
+                return rescuer.ask(address, request);
+            }
+
+            @Override
+            public void pause(long millis) {}
+        };
+
+        assertThatThrownBy(() -> new Recovery(mixed, world.newDice()).plan(List.of()))
+                .hasMessageContaining("has yet to get the newest table");
     }
 
     private void startWithTheLeaderSurviving() {

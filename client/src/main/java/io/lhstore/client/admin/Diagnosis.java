@@ -4,6 +4,7 @@ import io.lhstore.protocol.FeatureLevel;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.RecoveryPlans;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Placement;
@@ -84,6 +85,13 @@ final class Diagnosis {
 
         List<String> closed = RestoreReport.problems(survey);
         List<String> problems = new ArrayList<>(closed);
+        boolean recovering = RecoveryPlans.isRunning(layout.recovery());
+        if (recovering) {
+            problems.add(
+                    0,
+                    RecoveryPlans.describe(layout.recovery())
+                            + ". It goes on by itself, as long as the groups that it does not rebuild have leaders.");
+        }
         outages.forEach((trouble, groups) -> problems.add(name(groups) + ": " + trouble));
         nodes.forEach(node -> describe(node, problems));
         weaknesses.forEach((trouble, groups) -> problems.add(name(groups) + ": " + trouble));
@@ -97,6 +105,7 @@ final class Diagnosis {
                 nodes.stream().allMatch(node -> node.up() && !hasBadDisk(node.id()))
                         && refilling.isEmpty()
                         && closed.isEmpty()
+                        && !recovering
                         && observers.stream().noneMatch(ObserverHealth::behind)
                         && underReplicated == 0
                         && leaderless == 0,
@@ -276,6 +285,11 @@ final class Diagnosis {
     }
 
     private String whyNoLeader(int group, List<Integer> voters, List<Integer> down, List<Integer> unproven) {
+        if (RecoveryPlans.isRunning(layout.recovery())
+                && RecoveryPlans.find(layout.recovery(), group).isPresent()) {
+            majorityLost = true;
+            return "waiting for the recovery.";
+        }
         int majority = voters.size() / 2 + 1;
         int up = voters.size() - down.size();
         List<Integer> emptied =
@@ -300,9 +314,13 @@ final class Diagnosis {
                     + nodes(down) + " may have the only copy of some commits. Start " + nodes(down)
                     + ", and keep that disk." + IF_GONE;
         }
+        boolean givenUp = down.stream()
+                .map(layout::member)
+                .allMatch(member -> member == null || member.getState() == Member.State.REMOVED);
         return "waiting under the restart rule: " + nodes(unproven) + " restarted without " + nodes(down)
-                + ", and a restarted disk could be an old copy. Start " + nodes(down)
-                + "; or, only if the restarted disk is surely current, run "
+                + ", and a restarted disk could be an old copy. "
+                + (givenUp ? "Only" : "Start " + nodes(down) + "; or, only")
+                + " if the restarted disk is surely current, run "
                 + unproven.stream().map(id -> "`lhstore node trust " + id + "`").collect(Collectors.joining(" and "))
                 + ".";
     }
