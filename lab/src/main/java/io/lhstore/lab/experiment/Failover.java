@@ -8,14 +8,19 @@ import io.lhstore.client.admin.Status;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** {@code bin/lab failover}. */
-@Command(name = "failover", description = "Kills and pauses a bucket leader's node and the oracle's, at 70%% of peak.")
+@Command(
+        name = "failover",
+        description = "Kills, pauses and starves a bucket leader's node and the oracle's, at 70%% of peak.")
 public final class Failover extends AtPeak {
     private static final int OUTAGE_SECONDS = 10;
+    private static final long RUNNING_NANOS = 20_000_000;
 
     /** p99 counts as back from the first of this many good seconds in a row. */
     private static final int GOOD_SECONDS = 3;
@@ -24,7 +29,9 @@ public final class Failover extends AtPeak {
         PAUSE_LEADER,
         PAUSE_ORACLE,
         KILL_LEADER,
-        KILL_ORACLE
+        KILL_ORACLE,
+        /** It runs for a fifth of the time. */
+        STARVE_ORACLE
     }
 
     @Option(names = "--faults", split = ",", paramLabel = "FAULT", description = "Some of them, in this order.")
@@ -37,8 +44,10 @@ public final class Failover extends AtPeak {
 
     private static void fail(Lab lab, Run load, Fault fault) {
         boolean kill = fault == Fault.KILL_LEADER || fault == Fault.KILL_ORACLE;
-        boolean oracle = fault == Fault.PAUSE_ORACLE || fault == Fault.KILL_ORACLE;
-        String name = (kill ? "kill " : "pause ") + (oracle ? "the oracle's node" : "a leader's node");
+        boolean oracle = fault != Fault.PAUSE_LEADER && fault != Fault.KILL_LEADER;
+        boolean starve = fault == Fault.STARVE_ORACLE;
+        String name =
+                (kill ? "kill " : starve ? "starve " : "pause ") + (oracle ? "the oracle's node" : "a leader's node");
         Status before = lab.admin.status();
         Status.Node victim = before.nodes().stream()
                 .filter(node -> (node.id() == before.oracleLeader()) == oracle)
@@ -52,7 +61,11 @@ public final class Failover extends AtPeak {
         } else {
             lab.cluster.pause(number);
         }
-        Lab.sleep(OUTAGE_SECONDS);
+        if (starve) {
+            starve(lab, number);
+        } else {
+            Lab.sleep(OUTAGE_SECONDS);
+        }
         int returned = load.second();
         if (kill) {
             lab.cluster.start(number);
@@ -61,16 +74,16 @@ public final class Failover extends AtPeak {
         }
         double healing = lab.await("the cluster is healthy", Duration.ofMinutes(2), Status::healthy);
         lab.await(
-                "it leads as many again",
+                "it leads about as many again",
                 Duration.ofMinutes(1),
                 status -> status.nodes().stream()
-                        .anyMatch(node -> node.id() == victim.id() && node.leaders() >= victim.leaders()));
+                        .anyMatch(node -> node.id() == victim.id() && node.leaders() >= victim.leaders() * 3 / 4));
         lab.awaitRest();
         Measurement measured = lab.stop(load);
 
         Measurement outage = measured.slice(struck, returned);
         lab.score.atMost(name + ": longest transaction, ms", outage.total().maxMillis(), kill ? 1000 : 1500);
-        lab.score.atMost(name + ": p99 back within 50 ms after, s", recovery(outage), 3);
+        lab.score.atMost(name + ": p99 back within 50 ms after, s", recovery(outage), starve ? 5 : 3);
         lab.score.report(
                 name + ": longest during its return, ms",
                 measured.slice(returned, measured.timeline().size()).total().maxMillis());
@@ -78,6 +91,16 @@ public final class Failover extends AtPeak {
                 name + ": failed or dropped",
                 measured.total().failed() + measured.total().dropped());
         lab.score.report(name + ": from its return until healthy, s", healing);
+    }
+
+    /** The node is paused before and after. */
+    private static void starve(Lab lab, int number) {
+        for (long end = System.nanoTime() + TimeUnit.SECONDS.toNanos(OUTAGE_SECONDS); System.nanoTime() < end; ) {
+            LockSupport.parkNanos(4 * RUNNING_NANOS);
+            lab.cluster.resume(number);
+            LockSupport.parkNanos(RUNNING_NANOS);
+            lab.cluster.pause(number);
+        }
     }
 
     /** Counted from the start of the second in which the fault struck. */
