@@ -1,5 +1,7 @@
 # Scans in parts, holds, backup and restore
 
+"Loading without locks" is superseded by [restore-job.md](restore-job.md).
+
 ## The problem
 
 Everything in bulk passed through one client. On 30 machines a backup ran at 15 MiB/s, which is a month for 40 TB, against

@@ -142,8 +142,7 @@ final class RestoreErrand {
     private boolean isRepeatOf(ClusterJob job) {
         return job.getState() == State.DONE
                 && Restorations.isSame(job.getRestore(), plan)
-                && (errand.getResume()
-                        || !job.getReported()
+                && (!job.getReported()
                         || !restores.isWrittenSince(job.getRestore().getTimestamp()));
     }
 

@@ -119,12 +119,12 @@ class BulkCommandsTest {
             }
             assertThat(apartFromLoad(target)).isEqualTo(apartFromLoad(cli));
             Cli.Result again = target.run("restore", "backup");
-            assertThat(again.code()).isEqualTo(2);
-            assertThat(again.err()).contains("not empty");
+            assertThat(again.code()).isZero();
+            assertThat(again.err()).contains("nothing was loaded now");
             target.run("put", "together0", "live").ok();
             Cli.Result resumed = target.run("restore", "backup", "--resume");
             assertThat(resumed.code()).isEqualTo(2);
-            assertThat(resumed.err()).contains("no interrupted restore");
+            assertThat(resumed.err()).contains("not empty");
             assertThat(target.run("get", "together0").ok()).isEqualTo("live\n");
         }
     }

@@ -5,7 +5,9 @@ import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.FeatureLevel;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.Restorations;
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.GroupFact;
 import io.lhstore.protocol.wire.Holdup;
 import io.lhstore.protocol.wire.Member;
@@ -187,7 +189,10 @@ public final class Controller {
             List<NodeLoad> live =
                     ring.hosts().stream().filter(host -> host.live).toList();
             domainRepair.order();
-            if (!bulkLoad.isUnderWay(plan.totalBytes(), now)) {
+            // In the middle of a restore, sizes show only which files came first.
+            ClusterJob restore = Restorations.running(layout.jobs());
+            if (!bulkLoad.isUnderWay(plan.totalBytes(), now)
+                    && (restore == null || !Restorations.isWhole(restore.getRestore()))) {
                 balancer.order(live);
             }
             leaderBalancer.order(live);
