@@ -33,8 +33,19 @@ public final class ClusterOptions {
             description = "A certificate folder made by `lhstore certs`. Default: LHSTORE_TLS.")
     private @Nullable Path tls;
 
+    @Option(
+            names = "--coordinated",
+            arity = "1",
+            hidden = true,
+            description =
+                    "For experiments: whether a node coordinates every small transaction (true), or none (false).")
+    private @Nullable Boolean coordinated;
+
     public Store.Builder builder() {
         Store.Builder builder = Store.builder().addresses(addresses).timeout(timeout);
+        if (coordinated != null) {
+            builder.coordinated(coordinated);
+        }
         return tls == null ? builder : builder.tls(tls);
     }
 

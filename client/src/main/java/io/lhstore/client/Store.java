@@ -140,6 +140,7 @@ public final class Store implements AutoCloseable {
         private boolean hints = Options.DEFAULT.hints();
         private boolean frozenImage = Options.DEFAULT.frozenImage();
         private boolean turns = Options.DEFAULT.turns();
+        private Options.Path path = Options.DEFAULT.path();
         private int maxTransactions = Options.DEFAULT.maxTransactions();
         private @Nullable Tls tls;
         private Executor executor = Threads.BLOCKING;
@@ -200,8 +201,14 @@ public final class Store implements AutoCloseable {
             return this;
         }
 
+        /** For experiments: whether a node coordinates every small transaction, or none. By default the store chooses. */
+        public Builder coordinated(boolean coordinated) {
+            this.path = coordinated ? Options.Path.COORDINATED : Options.Path.DIRECT;
+            return this;
+        }
+
         public Store connect() {
-            Options options = new Options(timeoutMillis, hints, frozenImage, turns, maxTransactions);
+            Options options = new Options(timeoutMillis, hints, frozenImage, turns, maxTransactions, path);
             return new Store(new Lanes(addresses, tls, options), executor, new AsyncCalls(maxTransactions));
         }
     }

@@ -2,6 +2,7 @@ package io.lhstore.server;
 
 import io.lhstore.backup.NodeErrands;
 import io.lhstore.client.Store;
+import io.lhstore.client.engine.EngineCoordinator;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Environment;
 import io.lhstore.core.node.MisconfiguredException;
@@ -152,6 +153,7 @@ final class NodeServer {
         ProcessSurroundings surroundings =
                 new ProcessSurroundings(process, errands, config.network().tls());
         node.surroundWith(surroundings);
+        node.coordinateWith(EngineCoordinator::new);
         Monitor monitor = new Monitor(
                 metrics,
                 () -> read(node, surroundings),

@@ -58,6 +58,11 @@ record ProcessSurroundings(
     }
 
     @Override
+    public int clients() {
+        return process.clients();
+    }
+
+    @Override
     public Segments segments() {
         return process.segments();
     }

@@ -50,6 +50,10 @@ final class Admission {
         limit = newLimit;
     }
 
+    int inProgress() {
+        return inProgress;
+    }
+
     void leave() {
         inProgress--;
     }

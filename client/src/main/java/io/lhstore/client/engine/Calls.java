@@ -70,7 +70,7 @@ final class Calls {
             call.failed.accept(closedError());
             return;
         }
-        if (call.addressee == null && router.tableVersion() == 0) {
+        if (call.addressee == null && router.lacksTable()) {
             tables.fetchSoon();
         }
         if (pending.isEmpty()) {

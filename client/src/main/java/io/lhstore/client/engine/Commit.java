@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Percolator's two phases for one attempt: lock every key while taking the commit timestamp, decide at the primary, and
  * then tell the secondaries. Once the primary's commit has been sent, only the primary may say that it failed.
+ *
+ * <p>A commit that a client hands to a node is <em>shared</em>: any number of copies may be at work on it, now or later.
+ * Then only the primary may ever say that it failed, or at what timestamp it committed.
  */
 final class Commit {
     /** More secondaries than this are sent through a window, with answers, so that they can't flood a node. */
@@ -39,9 +42,13 @@ final class Commit {
 
     private static final int CLEAN_UP_KEYS_PER_MILLI = 5;
 
+    /** A shared commit that runs out of time has this much longer to hear from its primary. */
+    private static final int VERDICT_MILLIS = 500;
+
     private final Engine engine;
     private final Turns turns;
     private final long start;
+    private final boolean shared;
     /** The primary first. */
     private final List<Map.Entry<ByteString, Optional<ByteString>>> writes;
 
@@ -49,6 +56,7 @@ final class Commit {
     /** The commit timestamp that was asked for beside the locks. */
     private @Nullable CompletableFuture<Request.Commit.Builder> early;
 
+    private CompletableFuture<Void> cleanUp = CompletableFuture.completedFuture(null);
     private long deadline;
     private int refused = -1;
 
@@ -61,16 +69,49 @@ final class Commit {
     /** The keys whose leaders are in no hurry for their commits. */
     private final BitSet mayLinger = new BitSet();
 
-    Commit(Engine engine, long start, Writes writes, Turns turns, long deadline) {
+    private Commit(
+            Engine engine,
+            long start,
+            List<Map.Entry<ByteString, Optional<ByteString>>> writes,
+            Turns turns,
+            long deadline,
+            boolean shared) {
         this.engine = engine;
         this.start = start;
+        this.writes = writes;
         this.turns = turns;
         this.deadline = deadline;
-        this.writes = new ArrayList<>(writes.view().entrySet());
-        Collections.swap(this.writes, 0, choosePrimary());
-        if ((long) key(0).size() * this.writes.size() > PRIMARY_COPIES_BYTES) {
-            this.writes.add(0, Map.entry(standIn(start), Optional.empty()));
+        this.shared = shared;
+    }
+
+    /** @param shared whether it is to be {@linkplain #handOver handed over} */
+    static Commit of(Engine engine, long start, Writes writes, Turns turns, long deadline, boolean shared) {
+        Commit commit = new Commit(engine, start, new ArrayList<>(writes.view().entrySet()), turns, deadline, shared);
+        Collections.swap(commit.writes, 0, commit.choosePrimary());
+        if (needsStandIn(commit.writes)) {
+            commit.writes.add(0, Map.entry(standIn(start), Optional.empty()));
         }
+        return commit;
+    }
+
+    /** One that was handed over, with its primary first. */
+    static Commit ofAnother(
+            Engine engine,
+            long start,
+            List<Map.Entry<ByteString, Optional<ByteString>>> writes,
+            Turns turns,
+            long deadline) {
+        return new Commit(engine, start, writes, turns, deadline, true);
+    }
+
+    static boolean needsStandIn(List<Map.Entry<ByteString, Optional<ByteString>>> writes) {
+        return (long) writes.get(0).getKey().size() * writes.size() > PRIMARY_COPIES_BYTES;
+    }
+
+    /** Asks the primary for the outcome, and rolls the transaction back if there is none yet. */
+    static Request.Builder settling(ByteString primary, long start) {
+        return Engine.request(primary, start)
+                .setCheck(Request.Check.newBuilder().setAbort(Request.Check.Abort.ALWAYS));
     }
 
     /** A short key that nobody else uses. To delete it changes nothing, and leaves the record that a primary needs. */
@@ -83,22 +124,31 @@ final class Commit {
                 new byte[0]);
     }
 
-    /** A contended key, since the primary is unlocked first. Otherwise the shortest, since every lock names it. */
+    /**
+     * A contended key, since the primary is unlocked first. Otherwise the shortest, since every lock names it. But a
+     * commit is handed to its primary's leader, so there it is the largest value, which then takes no extra hop.
+     */
     private int choosePrimary() {
         // Keys are in hash order, so the first of many would put every large transaction's primary in the same buckets.
         int first =
                 writes.size() > UNACKNOWLEDGED_KEYS ? Math.floorMod(Long.hashCode(start * SCATTER), writes.size()) : 0;
-        int shortest = first;
+        int best = first;
         for (int step = 0; step < writes.size(); step++) {
             int i = (first + step) % writes.size();
             if (turns.ticketFor(key(i)) != 0) {
                 return i;
             }
-            if (key(i).size() < key(shortest).size()) {
-                shortest = i;
+            if (shared
+                    ? valueBytes(i) > valueBytes(best)
+                    : key(i).size() < key(best).size()) {
+                best = i;
             }
         }
-        return shortest;
+        return best;
+    }
+
+    private int valueBytes(int index) {
+        return writes.get(index).getValue().orElse(ByteString.EMPTY).size();
     }
 
     Handle handle() {
@@ -111,6 +161,20 @@ final class Commit {
         return refused < 0 ? null : key(refused);
     }
 
+    /** The index of that key, or -1. */
+    int refused() {
+        return refused;
+    }
+
+    boolean isShared() {
+        return shared;
+    }
+
+    /** After the result: completes when nothing more will be sent. */
+    CompletableFuture<Void> cleanedUp() {
+        return cleanUp.exceptionally(failure -> null);
+    }
+
     int keys() {
         return writes.size();
     }
@@ -118,6 +182,23 @@ final class Commit {
     /** Gives the commit timestamp. */
     CompletableFuture<Long> run() {
         return lock(keys(), this::commitPrimary).thenApply(this::commitSecondaries);
+    }
+
+    /** Like {@link #run}, but asks a node first. Without a clear answer, this becomes one more copy of the commit. */
+    CompletableFuture<Long> handOver() {
+        return engine.delegation.commit(start, writes, turns, deadline).thenCompose(answer -> {
+            if (answer.getCode() == Response.Code.OK) {
+                succeed(answer.getTimestamp());
+            } else if (answer.getCode() == Response.Code.CONFLICT) {
+                refused = answer.getCoordinated().hasRefused()
+                        ? answer.getCoordinated().getRefused()
+                        : -1;
+                fail(new ConflictException(answer.getDetail()));
+            } else {
+                return run();
+            }
+            return result;
+        });
     }
 
     /** Locks the first so many keys, and then takes the next step. Gives the result that some step comes to. */
@@ -217,9 +298,9 @@ final class Commit {
                 deadline,
                 response -> {
                     switch (response.getCode()) {
-                        case OK -> succeed(decision.getCommit());
+                        case OK -> succeed(response.getTimestamp());
                         case ROLLED_BACK ->
-                            abort(writes.size(), new ConflictException("rolled back: its locks had expired"));
+                            rollBack(writes.size(), new ConflictException("rolled back: its locks had expired"));
                         default -> unknown(Engine.failure(response));
                     }
                 },
@@ -248,8 +329,27 @@ final class Commit {
         result.complete(timestamp);
     }
 
-    /** The primary is always rolled back, so that its marker settles any lock that a late prewrite still makes. */
+    /** Gives up before this copy has sent its decision. Another copy's may have been made, or be yet to come. */
     void abort(int sent, Throwable failure) {
+        if (!shared) {
+            rollBack(sent, failure);
+            return;
+        }
+        engine.calls.start(
+                settling(key(0), start),
+                Math.max(deadline, engine.timers.now() + VERDICT_MILLIS),
+                verdict -> {
+                    switch (verdict.getCode()) {
+                        case OK -> succeed(verdict.getTimestamp());
+                        case ROLLED_BACK -> rollBack(sent, failure);
+                        default -> unknown(Engine.failure(verdict));
+                    }
+                },
+                this::unknown);
+    }
+
+    /** The primary is always rolled back, so that its marker settles any lock that a late prewrite still makes. */
+    private void rollBack(int sent, Throwable failure) {
         int skipped = refused > 0 ? refused : sent;
         cleanUp(
                 skipped < sent ? sent - 1 : sent,
@@ -267,10 +367,9 @@ final class Commit {
         result.completeExceptionally(failure);
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored")
     private void cleanUp(int count, IntFunction<Request.Builder> requests) {
         long until = engine.timers.now() + CLEAN_UP_MILLIS + count / CLEAN_UP_KEYS_PER_MILLI;
-        new Batch(engine.calls, count, until, requests, (index, response) -> null).run();
+        cleanUp = new Batch(engine.calls, count, until, requests, (index, response) -> null).run();
     }
 
     private ByteString key(int index) {

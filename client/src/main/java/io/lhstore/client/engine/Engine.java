@@ -32,6 +32,7 @@ public final class Engine {
     final Oracle oracle;
     final Renewals renewals;
     final BusyNodes busyNodes;
+    final Delegation delegation = new Delegation(this);
     final Admission admission;
     /** For the reads of snapshots, call by call, since a snapshot may stay open for hours. */
     final Admission readAdmission;
@@ -66,6 +67,7 @@ public final class Engine {
     public void receive(String address, Frame frame) {
         Peer peer = peers.at(address);
         busyNodes.heard(peer, frame.getStartDelayMillis());
+        delegation.heard(frame.getInvitesCoordination());
         calls.receive(peer, frame);
     }
 
@@ -132,8 +134,7 @@ public final class Engine {
     /** Settles the transaction: one that has not committed by now is rolled back. */
     public CompletableFuture<Outcome> outcome(String handle) {
         Handle parsed = Handle.parse(handle);
-        Request.Builder check = request(parsed.primary(), parsed.start())
-                .setCheck(Request.Check.newBuilder().setAbort(Request.Check.Abort.ALWAYS));
+        Request.Builder check = Commit.settling(parsed.primary(), parsed.start());
         long deadline = deadline();
         // Any answer says which cluster this is.
         return oracle.timestamp(deadline)
@@ -205,6 +206,11 @@ public final class Engine {
         call.addressee = addressee;
         calls.start(call);
         return answer;
+    }
+
+    /** For an engine that runs on a node. */
+    void leaveRoutingTo(String address) {
+        router.leaveTo(peers.at(address));
     }
 
     /** The table as far as this client has fetched it. */

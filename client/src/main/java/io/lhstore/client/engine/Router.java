@@ -5,6 +5,7 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
@@ -41,6 +42,9 @@ final class Router {
     private long everyoneVersion = -1;
     private @Nullable Peer lastHeard;
 
+    /** The node that this engine runs on, if it does. That one knows the way to all others. */
+    private @Nullable Peer host;
+
     Router(KnownCluster cluster, Peers peers, Options options, Tally tally, int spread) {
         this.cluster = cluster;
         this.peers = peers;
@@ -48,6 +52,15 @@ final class Router {
         this.tally = tally;
         this.spread = spread;
         this.frozen = options.frozenImage() && !options.hints();
+    }
+
+    void leaveTo(Peer host) {
+        this.host = host;
+        featureLevel = Operation.COORDINATE.featureLevel();
+    }
+
+    boolean lacksTable() {
+        return host == null && layout.version() == 0;
     }
 
     List<String> knownAddresses() {
@@ -78,8 +91,12 @@ final class Router {
         if (call.addressee != null) {
             return call.addressee;
         }
+        if (host != null) {
+            return host;
+        }
         Peer peer;
-        if (call.isKeyed()) {
+        if (call.isKeyed()
+                || (call.request.hasCoordinate() && !call.request.getKey().isEmpty())) {
             int bucket = Lh.address(Keys.hash(call.request.getKey()), image);
             call.request.setBucket(bucket);
             peer = inGroup(bucket, call.rotation);
@@ -197,6 +214,9 @@ final class Router {
     }
 
     void learn(Call call, int from, Response response) {
+        if (host != null) {
+            return;
+        }
         Response.Route route = response.getRoute();
         tally.forwardsOne += response.getForwards() == 1 ? 1 : 0;
         tally.forwardsTwo += response.getForwards() == 2 ? 1 : 0;

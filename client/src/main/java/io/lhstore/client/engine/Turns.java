@@ -34,6 +34,14 @@ final class Turns {
         this.engine = engine;
     }
 
+    /** Those that a thin client has taken, perhaps through another node. */
+    static Turns held(Engine engine, long ticket, List<ByteString> keys) {
+        Turns turns = new Turns(engine);
+        turns.ticket = ticket;
+        keys.forEach(key -> turns.held.put(key, 0L));
+        return turns;
+    }
+
     /** Returns false if the key has been met before, or there is no room for it: then turns alone won't help. */
     boolean want(ByteString key, long start) {
         if (ticket == 0) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.StoreException;
+import io.lhstore.protocol.wire.Coordinated;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
@@ -37,6 +38,9 @@ public final class Txn {
     private @Nullable CompletableFuture<Long> start;
     private @Nullable CompletableFuture<Long> preview;
     private @Nullable Commit commit;
+    /** A node took its first read. */
+    private boolean delegated;
+
     private boolean committing;
     private boolean closed;
     /** It met a conflict or outlived its snapshot, so it did not and will not commit. */
@@ -96,7 +100,35 @@ public final class Txn {
     /** The values of these encoded keys, in the same order. */
     public CompletableFuture<List<Optional<ByteString>>> get(List<ByteString> keys) {
         long deadline = engine.deadline();
+        if (start == null && attempts != null && engine.delegation.takesFirstRead(keys)) {
+            return startThroughNode(attempts, keys, deadline);
+        }
         return read(keys, deadline, timestamp -> get(keys, timestamp, deadline));
+    }
+
+    private CompletableFuture<List<Optional<ByteString>>> startThroughNode(
+            Attempts attempts, List<ByteString> keys, long deadline) {
+        CompletableFuture<Response> answer = attempts.admit(deadline)
+                .thenCompose(admitted -> room(keys, deadline))
+                .thenCompose(ready -> engine.delegation.firstRead(keys, deadline));
+        start = answer.thenCompose(response -> response.getCode() == Response.Code.OK
+                        ? CompletableFuture.completedFuture(response.getTimestamp())
+                        : engine.oracle.timestamp(deadline))
+                .thenApply(this::hold);
+        return start.thenCompose(timestamp -> {
+            List<Optional<ByteString>> values = new ArrayList<>(keys.size());
+            for (Coordinated.Found found : answer.join().getCoordinated().getFoundList()) {
+                if (found.getOmitted()) {
+                    break;
+                }
+                if (found.getContended()) {
+                    contended.add(keys.get(values.size()));
+                }
+                values.add(found.hasValue() ? Optional.of(found.getValue()) : Optional.empty());
+            }
+            delegated = values.size() == keys.size();
+            return delegated ? CompletableFuture.completedFuture(values) : get(keys, timestamp, deadline);
+        });
     }
 
     private CompletableFuture<List<Optional<ByteString>>> get(List<ByteString> keys, long timestamp, long deadline) {
@@ -110,11 +142,14 @@ public final class Txn {
             }
             return readFailure(response);
         };
+        return getEach(engine, keys, timestamp, deadline, judge).thenApply(done -> values);
+    }
+
+    static CompletableFuture<Void> getEach(
+            Engine engine, List<ByteString> keys, long timestamp, long deadline, Batch.Judge judge) {
         IntFunction<Request.Builder> requests =
                 i -> Engine.request(keys.get(i), timestamp).setGet(Request.Get.getDefaultInstance());
-        return new Batch(engine.calls, keys.size(), deadline, requests, judge)
-                .run()
-                .thenApply(done -> values);
+        return new Batch(engine.calls, keys.size(), deadline, requests, judge).run();
     }
 
     /** One page of the keys that start with {@code prefix}. {@code from} holds at least a position. */
@@ -152,7 +187,7 @@ public final class Txn {
     }
 
     /** Reads at the preview while the oracle confirms it. Nothing is seen of that unless it does become the start. */
-    private <T> CompletableFuture<T> readAtStart(
+    <T> CompletableFuture<T> readAtStart(
             List<ByteString> keys, long deadline, Function<Long, CompletableFuture<T>> atStart) {
         CompletableFuture<Long> confirmed = startToRead(keys, deadline);
         CompletableFuture<Long> guess = preview;
@@ -171,7 +206,13 @@ public final class Txn {
 
     /** Gives the commit timestamp; with no writes, the start. Success closes it. */
     public CompletableFuture<Long> commit(Writes writes) {
-        return commit(writes, Commit::run);
+        boolean shared = engine.delegation.takesCommit(writes, delegated && contended.isEmpty());
+        return commit(writes, shared, shared ? Commit::handOver : Commit::run);
+    }
+
+    /** Whether its commit went to a node, and so may take effect however late until its outcome is known. */
+    public boolean wasHandedOver() {
+        return commit != null && commit.isShared();
     }
 
     /** For {@link Engine#outcome}, once a commit has sent its prewrites. */
@@ -180,6 +221,11 @@ public final class Txn {
     }
 
     CompletableFuture<Long> commit(Writes writes, Function<Commit, CompletableFuture<Long>> steps) {
+        return commit(writes, false, steps);
+    }
+
+    private CompletableFuture<Long> commit(
+            Writes writes, boolean shared, Function<Commit, CompletableFuture<Long>> steps) {
         if (closed || committing) {
             throw new IllegalStateException("the transaction has ended");
         }
@@ -191,12 +237,16 @@ public final class Txn {
                 .thenCompose(ready -> start(keys, deadline))
                 .thenCompose(timestamp -> writes.view().isEmpty()
                         ? CompletableFuture.completedFuture(timestamp)
-                        : write(timestamp, writes, deadline, steps))
+                        : write(timestamp, writes, deadline, shared, steps))
                 .whenComplete((timestamp, failure) -> ended(failure == null ? null : Engine.cause(failure)));
     }
 
     private CompletableFuture<Long> write(
-            long timestamp, Writes writes, long deadline, Function<Commit, CompletableFuture<Long>> steps) {
+            long timestamp,
+            Writes writes,
+            long deadline,
+            boolean shared,
+            Function<Commit, CompletableFuture<Long>> steps) {
         turns.keepOnly(writes);
         ByteString doomed = null;
         if (attempts != null && engine.options.turns()) {
@@ -209,7 +259,7 @@ public final class Txn {
         if (doomed != null) {
             return CompletableFuture.failedFuture(Commit.conflictOn(doomed));
         }
-        commit = new Commit(engine, timestamp, writes, turns, deadline);
+        commit = Commit.of(engine, timestamp, writes, turns, deadline, shared);
         return steps.apply(commit);
     }
 

@@ -41,6 +41,10 @@ public final class Writes {
         return Collections.unmodifiableNavigableMap(values);
     }
 
+    long bytes() {
+        return bytes;
+    }
+
     private void write(ByteString key, Optional<ByteString> value) {
         boolean fresh = !values.containsKey(key);
         long newBytes = bytes

@@ -38,6 +38,11 @@ public interface Surroundings {
         return 0;
     }
 
+    /** How many clients are connected. */
+    default int clients() {
+        return 0;
+    }
+
     /** Since the last call. */
     default Segments segments() {
         return new Segments(0, 0);

@@ -13,6 +13,7 @@ import io.lhstore.core.recovery.RecoveryDuties;
 import io.lhstore.core.replica.Machine;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.routing.Admission;
+import io.lhstore.core.routing.Coordination;
 import io.lhstore.core.routing.Directory;
 import io.lhstore.core.routing.Router;
 import io.lhstore.core.runtime.Context;
@@ -20,6 +21,7 @@ import io.lhstore.core.runtime.Messages;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.core.txn.BucketServices;
+import io.lhstore.protocol.Coordinator;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -46,6 +48,7 @@ public final class Node {
     private final Replicas replicas;
     private final Admission admission;
     private final Router router;
+    private final Coordination coordination;
     private final Membership membership;
     private final Compatibility compatibility;
     private final Succession succession;
@@ -76,6 +79,7 @@ public final class Node {
         compatibility = new Compatibility(context, self);
         Directory directory = new Directory(context, replicas);
         router = new Router(context, replicas, directory, admission);
+        coordination = new Coordination(context, router, directory, admission);
         membership = new Membership(self, seeds, context, replicas);
         succession = new Succession(context, membership, environment.network());
         starts = new Starts(context, environment.network());
@@ -94,6 +98,11 @@ public final class Node {
 
     public void surroundWith(Surroundings surroundings) {
         context.surroundings = surroundings;
+    }
+
+    /** Without one, thin clients are refused. */
+    public void coordinateWith(Coordinator.Factory factory) {
+        coordination.use(factory);
     }
 
     /** From a client or a peer. Answers to a client go to the same connection number. */
@@ -156,6 +165,7 @@ public final class Node {
             oracleWatch.tick();
             admission.tick();
             router.tick();
+            coordination.tick();
             bucketServices.tick();
             dispatcher.tick();
             reporter.tick();
@@ -170,11 +180,12 @@ public final class Node {
     public void flush() {
         do {
             context.log.runReadyActions();
+            coordination.flush();
             router.flush();
             replicas.flush();
             oracleWatch.flush();
             context.rows.flush();
-        } while (context.log.hasReadyActions() || router.hasWork() || replicas.hasWork());
+        } while (context.log.hasReadyActions() || router.hasWork() || coordination.hasWork() || replicas.hasWork());
         if (membership.isMember()) {
             lockMemory.review();
         }
@@ -217,12 +228,14 @@ public final class Node {
                 .setDiskFull(context.disk.isFull())
                 .setLockCutoff(context.peers.lockCutoff(context.self()))
                 .setStartDelayMillis(admission.startDelayMillis())
+                .setInvitesCoordination(coordination.invites())
                 .setStrained(admission.isStrained() || replicas.isSettling())
                 .setLeaving(context.peers.isGone(context.self()));
     }
 
     private void receiveFromPeer(int from, Frame frame) {
         context.peers.heard(frame, context.now());
+        coordination.heard(from, frame.getStartDelayMillis());
         frame.getRaftList().forEach(message -> replicas.receive(from, message));
         frame.getResponsesList().forEach(response -> highWater.note(response.getTimestamp()));
         frame.getRequestsList().forEach(request -> highWater.note(request.getTimestamp()));
@@ -246,6 +259,9 @@ public final class Node {
                 : answerForThisNode(request);
         if (response == null && request.hasTakeWork()) {
             dispatcher.serve(connection, request);
+        } else if (response == null && request.hasCoordinate()) {
+            highWater.note(request.getTimestamp());
+            coordination.serve(connection, request);
         } else if (response == null) {
             if (request.getTimestamps().getOldestOpen() > 0) {
                 activities.noteSnapshot(connection, request.getTimestamps().getOldestOpen());

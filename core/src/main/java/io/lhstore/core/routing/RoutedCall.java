@@ -12,7 +12,13 @@ final class RoutedCall implements Call {
     enum Source {
         CLIENT,
         PEER,
-        SELF
+        /** This node's coordinator, for a client. */
+        COORDINATOR,
+        SELF;
+
+        boolean actsForClient() {
+            return this == CLIENT || this == COORDINATOR;
+        }
     }
 
     final Source source;

@@ -66,6 +66,10 @@ public final class Router {
         });
     }
 
+    void fromCoordinator(Request request, Consumer<Response.Builder> answer) {
+        accept(request, Source.COORDINATOR, answer);
+    }
+
     public void fromPeer(int node, Request request) {
         accept(
                 request,
@@ -189,14 +193,14 @@ public final class Router {
             return;
         }
         Operation operation = Operation.of(request);
-        String problem = source == Source.CLIENT ? operation.problem(request) : null;
+        String problem = source.actsForClient() ? operation.problem(request) : null;
         if (operation.target() == Operation.Target.NODE) {
             call.reply(Code.UNSUPPORTED, "node " + context.self() + " does not support this operation");
-        } else if (source == Source.CLIENT && operation.featureLevel() > context.layout.featureLevel()) {
-            refuseUntilUpgraded(call, operation.featureLevel());
+        } else if (source.actsForClient() && operation.featureLevel() > context.layout.featureLevel()) {
+            call.reply(refusalUntilUpgraded(operation.featureLevel()));
         } else if (problem != null) {
             call.reply(Code.INVALID, problem);
-        } else if (source == Source.CLIENT && request.hasTimestamps()) {
+        } else if (source.actsForClient() && request.hasTimestamps()) {
             call.group = Groups.ORACLE;
             relay.serve(call);
         } else if (request.getScan().getReplicaIndex() != 0) {
@@ -210,12 +214,12 @@ public final class Router {
     }
 
     /** If no member is in the way, the level is about to rise, or has risen and this node has yet to hear. */
-    private void refuseUntilUpgraded(Call call, int level) {
+    Response.Builder refusalUntilUpgraded(int level) {
         boolean soon = context.layout.members().stream()
                 .allMatch(member -> member.getState() == Member.State.REMOVED || member.getFeatureLevel() >= level);
-        call.reply(
-                soon ? Code.RETRY : Code.UNSUPPORTED,
-                "this needs feature level " + level + ": finish upgrading the nodes");
+        return Response.newBuilder()
+                .setCode(soon ? Code.RETRY : Code.UNSUPPORTED)
+                .setDetail("this needs feature level " + level + ": finish upgrading the nodes");
     }
 
     private void route(RoutedCall call) {

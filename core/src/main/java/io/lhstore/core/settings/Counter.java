@@ -13,6 +13,10 @@ public enum Counter {
     PREWRITES,
     /** Primary commits: one for each transaction. */
     COMMITS,
+    /** Commits that this node ran for a client, repeated ones included. */
+    COORDINATED_COMMITS,
+    /** Its other work for such clients: reads, pages and outcomes. */
+    COORDINATED_STEPS,
     CONFLICTS,
     DISK_CONFLICT_CHECKS,
     DISK_OUTCOME_CHECKS,

@@ -124,6 +124,10 @@ public final class NettyNetwork implements Network {
         return open == null ? "a client that has gone" : open.remoteAddress();
     }
 
+    public int clients() {
+        return seats.clients();
+    }
+
     /** Of this node's sockets, since the last call. */
     public Segments segments() {
         return resends.take();

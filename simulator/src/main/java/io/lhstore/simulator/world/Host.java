@@ -1,5 +1,6 @@
 package io.lhstore.simulator.world;
 
+import io.lhstore.client.engine.EngineCoordinator;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Environment;
 import io.lhstore.core.io.Network;
@@ -347,6 +348,7 @@ public final class Host implements Wires.Endpoint {
                     settings,
                     new Environment(this, lanes, disk.log(), disk.rows(), new MemorySpill(), dice.split()));
             node.surroundWith(surroundings);
+            node.coordinateWith(EngineCoordinator::new);
             loop.tickEvery(
                     settings.get(Setting.TICK_MILLIS) * World.MILLI,
                     () -> exitIfRemoved(() -> node.tick(clock.monotonicMillis(), clock.wallMillis())));

@@ -1,0 +1,201 @@
+package io.lhstore.core.routing;
+
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Coordinator;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Operation;
+import io.lhstore.protocol.wire.Coordinate;
+import io.lhstore.protocol.wire.Coordinated;
+import io.lhstore.protocol.wire.Impairment;
+import io.lhstore.protocol.wire.KeyName;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.Response.Code;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a {@link Coordinator} for thin clients. Its requests enter the router as a client's do, with a client's checks and
+ * limits, so the router's sending is the first of their two forwards. Nothing of it is durable.
+ */
+public final class Coordination {
+    /** Among more nodes, the coordinators' requests share too few frames. See journal/coordinator.md. */
+    private static final int MOST_NODES = 16;
+
+    /** With fewer, a node has time for its clients' frames, and a coordinator only adds a hop. */
+    private static final int LEAST_CLIENTS = 128;
+
+    private static final int DELAY_MEMORY_MILLIS = 2000;
+
+    private final Context context;
+    private final Router router;
+    private final Directory directory;
+    private final Admission admission;
+
+    /** Of the peers that ask for one. */
+    private final Int2IntMap startDelays = new Int2IntOpenHashMap();
+
+    private Coordinator.@Nullable Factory factory;
+    private @Nullable Run run;
+    private boolean inviting;
+
+    /** The work of one generation. What a recovery cuts short gets no answer, as if this node had died. */
+    private final class Run {
+        final long generation = context.generation();
+        final Coordinator coordinator;
+        List<Response> answers = new ArrayList<>();
+        boolean served;
+
+        Run(Coordinator.Factory factory) {
+            Coordinator.Room room = new Coordinator.Room(
+                    context.settings.get(Setting.REQUEST_LIMIT), context.settings.get(Setting.BACKLOG_BYTES));
+            coordinator = factory.open(context.random.nextLong(), room, this::send);
+            coordinator.tick(context.now());
+        }
+
+        private void send(Request request) {
+            router.fromCoordinator(request, response -> {
+                if (request.getId() != 0) {
+                    answers.add(response.build());
+                }
+            });
+        }
+    }
+
+    public Coordination(Context context, Router router, Directory directory, Admission admission) {
+        this.context = context;
+        this.router = router;
+        this.directory = directory;
+        this.admission = admission;
+    }
+
+    public void use(Coordinator.Factory factory) {
+        this.factory = factory;
+    }
+
+    public void serve(long connection, Request request) {
+        Consumer<Response.Builder> reply = response -> {
+            if (request.getId() != 0) {
+                context.outbox.reply(
+                        connection, response.setId(request.getId()).build(), () -> serve(connection, request));
+            }
+        };
+        Response.Builder answer = answerAtOnce(request);
+        if (answer != null) {
+            reply.accept(answer);
+        } else if (factory == null) {
+            reply.accept(Response.newBuilder().setCode(Code.UNSUPPORTED));
+        } else {
+            context.count(
+                    request.getCoordinate().hasCommit() ? Counter.COORDINATED_COMMITS : Counter.COORDINATED_STEPS);
+            Run current = current();
+            run = current != null ? current : new Run(factory);
+            run.served = true;
+            run.coordinator.serve(request, reply);
+        }
+    }
+
+    private Response.@Nullable Builder answerAtOnce(Request request) {
+        Operation operation = Operation.of(request);
+        if (operation.featureLevel() > context.layout.featureLevel()) {
+            return router.refusalUntilUpgraded(operation.featureLevel());
+        }
+        String problem = operation.problem(request);
+        if (problem != null) {
+            return Response.newBuilder().setCode(Code.INVALID).setDetail(problem);
+        }
+        Coordinate order = request.getCoordinate();
+        if (order.hasNodes()) {
+            return Response.newBuilder().setCoordinated(nodes());
+        }
+        int delay = request.getTimestamp() == 0 && !order.getWaited() && order.getTicket() == 0 ? startDelay(order) : 0;
+        return delay == 0
+                ? null
+                : Response.newBuilder()
+                        .setCode(Code.OVERLOADED)
+                        .setDetail("a node asks new transactions to wait " + delay + " ms")
+                        .setCoordinated(Coordinated.newBuilder().setStartDelayMillis(delay));
+    }
+
+    private Coordinated.Builder nodes() {
+        Coordinated.Builder nodes = Coordinated.newBuilder();
+        for (Member member : context.layout.members()) {
+            if (member.getState() != Member.State.DOWN
+                    && member.getState() != Member.State.REMOVED
+                    && member.getRole() != Member.Role.CONTROL
+                    && member.getRole() != Member.Role.RELAY
+                    && member.getImpairment() == Impairment.UNIMPAIRED) {
+                nodes.addNodes(member.getAddress());
+            }
+        }
+        return nodes;
+    }
+
+    /** The longest of this node and the first keys' leaders, which the client does not hear itself. */
+    private int startDelay(Coordinate order) {
+        int delay = admission.startDelayMillis();
+        if (!startDelays.isEmpty()) {
+            for (KeyName name : order.getRead().getKeysList()) {
+                int leader = directory.leaderOf(context.layout.owner(Keys.hash(Coordinator.keyOf(name))));
+                delay = Math.max(delay, startDelays.get(leader));
+            }
+        }
+        return delay;
+    }
+
+    public void heard(int node, int startDelayMillis) {
+        if (startDelayMillis > 0) {
+            startDelays.put(node, startDelayMillis);
+        } else {
+            startDelays.remove(node);
+        }
+    }
+
+    /** Whether clients that could go either way should leave their small transactions to a coordinator. */
+    public boolean invites() {
+        return inviting;
+    }
+
+    public void tick() {
+        startDelays.keySet().removeIf((int node) -> context.now() - context.peers.heardAt(node) > DELAY_MEMORY_MILLIS);
+        inviting = context.surroundings.clients() >= LEAST_CLIENTS
+                && context.layout.members().stream()
+                                .filter(member -> member.getState() != Member.State.REMOVED)
+                                .limit(MOST_NODES + 1)
+                                .count()
+                        <= MOST_NODES;
+        Run current = current();
+        if (current != null) {
+            current.coordinator.tick(context.now());
+        }
+    }
+
+    public boolean hasWork() {
+        Run current = current();
+        return current != null && (current.served || !current.answers.isEmpty());
+    }
+
+    public void flush() {
+        Run current = current();
+        if (current == null) {
+            return;
+        }
+        current.served = false;
+        do {
+            List<Response> answers = current.answers;
+            current.answers = new ArrayList<>();
+            current.coordinator.exchange(answers);
+        } while (!current.answers.isEmpty());
+    }
+
+    private @Nullable Run current() {
+        return run != null && run.generation == context.generation() ? run : null;
+    }
+}
