@@ -82,7 +82,7 @@ Three smaller things were found. None has been timed on separate machines.
 - Keys that share a commit timestamp each met the row writer's bound for repeated versions, and so paid a lookup after all. A version at the bound can hide
   no later one, and is now written without. The runs above have this.
 - The balancer moved 11 to 19 replicas during the runs, on sizes that showed only which files had come first. It now waits for the end.
-- A page was decoded into an object for each key, and encoded again, four times on its way to the log. It is now one string of bytes from the file's reader to the replicas.
+- A page is decoded into an object for each key, and encoded again, four times on its way to the log. That is still so. It is about 5% of the samples.
 
 ## Not covered
 

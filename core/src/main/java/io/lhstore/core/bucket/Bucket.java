@@ -260,7 +260,8 @@ public final class Bucket implements Machine {
         long commit = fill.commit();
         for (Response.Entry entry : fill.page().getEntriesList()) {
             if (entry.getValue().isEmpty()) {
-                pending.restore(entry.getKey(), commit);
+                // A copy, or it would keep its whole page in memory.
+                pending.restore(ByteString.copyFrom(entry.getKey().toByteArray()), commit);
             } else {
                 rows.change(new RowChange.Version(entry.getKey(), commit - 1, commit, entry.getValue()));
             }
