@@ -36,6 +36,19 @@ leaders, and is called slow only if that does not help.
 
 A node's standing queue was the other candidate for the signal. It was not tried: it is zero until a node is overloaded, so it can't say who has room.
 
+## What it gains by itself
+
+`bin/simulate scale --nodes 6 --rate 600 --seconds 3`, with processors that differ by two times, and with frames kept in order, since reordered appends make every node
+count as settling. The figures are of the sixth and seventh round, in one run each.
+
+| | leaders | loops busy | p50, ms | p99, ms |
+|---|---|---|---|---|
+| Even shares | 54 to 56 | 61 to 97% | 61, 59 | 254, 211 |
+| By headroom | 33 to 83 | 73 to 89% | 57, 56 | 256, 216 |
+
+It took 25 hand-overs in 9 s, and none after that. The gain in latency is small, and the p99 there is that of the pauses. What it buys is a margin on the
+weakest machine. In `HeadroomTest`, a machine of 0.28 times the speed is 200 to 300 ms late with an even share, and under 15 ms once relieved; without the wait in step 3, it was set aside.
+
 ## Probes
 
 They cost a serving node 150 frames and 100 syncs a second. A node now probes 8 times a second, and 50 for 2 s after it has seen anything late. With 4 a second and 1 s, the
