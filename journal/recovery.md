@@ -1,5 +1,7 @@
 # Recovery from a lost majority
 
+The command's steps, and what is taken from a survivor's log, are superseded by [recovery-plan.md](recovery-plan.md).
+
 ## The problem
 
 Among 600 servers, some bucket will lose two disks. The only remedy was to restore everything into a new cluster, and a lost
