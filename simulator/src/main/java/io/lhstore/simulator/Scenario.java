@@ -42,7 +42,7 @@ record Scenario(
     /** These have hundreds of buckets, which the balancer must bring to rest. */
     private static final double LARGE_FILE_SHARE = 0.02;
 
-    private static final double DISASTER_SHARE = 0;
+    private static final double DISASTER_SHARE = 0.1;
 
     /** The least that observers store for a transaction. The bucket size must allow for it, or the file has hundreds. */
     private static final long OBSERVER_BYTES = 20;

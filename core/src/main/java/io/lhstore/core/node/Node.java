@@ -317,8 +317,13 @@ public final class Node {
                 : refusal(Code.INVALID, problem);
     }
 
+    /** The groups that an emptied disk has got back count: the others may be waiting for a recovery that needs them. */
     private boolean trustDisk() {
-        if (membership.isRefilling()) {
+        boolean helps = replicas.all().stream()
+                .anyMatch(replica -> replica.machine() != null
+                        && !replica.raft().isEmptied()
+                        && !replica.raft().isProven());
+        if (membership.isRefilling() && !helps) {
             return false;
         }
         replicas.all().forEach(replicas::trust);
