@@ -80,6 +80,10 @@ class RecoverCommandTest {
         assertThat(bare.out()).contains("none", "all its keys", "had no survivor, and serve no keys");
         assertThat(cli.run("scan", "--timeout", "2s").code()).isEqualTo(3);
 
+        cluster.kill(3);
+        cli.run("recover", "--open-empty", "--timeout", "2s").fails(3, "has no leader");
+        cluster.start(3);
+
         cli.run("recover", "--lost", "3", "--accept-loss", "--backup", "saved").ok();
         assertThat(cli.run("scan").ok()).isEqualTo(before);
     }

@@ -250,6 +250,34 @@ class RestoreFaultsTest extends Script {
         assertThat(get(a)).isNull();
     }
 
+    @Test
+    void aBucketThatWasSetBackIntoItsRestoreStaysClosedIfItsRefillIsAbandonedAtOnce() {
+        controlNodes = 3;
+        start(3, 1);
+        ClusterJob job = loading();
+        Host survivor = followers(0).getLast();
+        Hold<RaftMessage> entries =
+                hold(RaftMessage.class, message -> message.getGroup() == 0).to(survivor.port());
+        send(load(job, a));
+        finish(job);
+        holders(0).stream().filter(host -> !host.equals(survivor)).forEach(Script::restartEmpty);
+        entries.stopCatching();
+        seconds(5);
+        new Rescuer(cluster).recover();
+        awaitRest();
+
+        Runnable reconnect = isolate(leader(0).port());
+        ClusterJob refill = submit(RestorePlan.newBuilder()
+                .setUrl("backup")
+                .addRanges(KeyGap.newBuilder().setLast(Range.ALL.last()))
+                .build());
+        order(refill, JobOrder.newBuilder().setAbandon(true));
+        reach(now -> now.getState() == State.ABANDONED);
+        reconnect.run();
+        awaitRest();
+        assertThat(await(ask(leader(0), getAt(a, timestamp()))).getDetail()).contains("lost its data");
+    }
+
     private RestorePlan.Builder loseBucketZero() {
         controlNodes = 3;
         replicas = 1;

@@ -1,7 +1,9 @@
 package io.lhstore.client.admin;
 
 import io.lhstore.client.RefusedException;
+import io.lhstore.client.UnavailableException;
 import io.lhstore.client.driver.Driver;
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RangeSet;
 import io.lhstore.protocol.Restorations;
@@ -11,12 +13,15 @@ import io.lhstore.protocol.wire.ClusterJob.State;
 import io.lhstore.protocol.wire.ErrandState;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.KeyGap;
+import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.RestorePlan;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * The restore that the cluster is carrying on, and the hash ranges that await their data. {@link Backups} begins
@@ -31,11 +36,28 @@ public final class Restores {
         this.cluster = cluster;
     }
 
-    /** The ranges that have lost their data, as far as their leaders answer. None during a whole restore, which fills all. */
+    /**
+     * The ranges that have lost their data. None during a whole restore, which fills all.
+     *
+     * @throws UnavailableException if some bucket has no leader to say so
+     */
     public List<Range> awaiting() {
-        return awaiting(cluster.survey(Cluster.BRIEF));
+        return cluster.patiently(() -> {
+            Survey survey = cluster.survey(Cluster.BRIEF);
+            Set<Integer> led = survey.infos().stream()
+                    .flatMap(info -> info.getLeadsList().stream())
+                    .collect(Collectors.toSet());
+            for (Placement placement : Survey.placements(survey.layout())) {
+                if (Groups.isBucket(placement.getGroup()) && !led.contains(placement.getGroup())) {
+                    throw new UnavailableException(Groups.name(placement.getGroup())
+                            + " has no leader to say whether it has its data: see `lhstore status`");
+                }
+            }
+            return awaiting(survey);
+        });
     }
 
+    /** As far as their leaders have answered. */
     static List<Range> awaiting(Survey survey) {
         ClusterJob job = Restorations.running(survey.layout().jobs());
         if (job != null && Restorations.isWhole(job.getRestore())) {

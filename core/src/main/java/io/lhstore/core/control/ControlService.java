@@ -128,7 +128,7 @@ public final class ControlService implements Service {
             controller.giveUp(RecoveryPlans.givenUp(layout.recovery()));
         }
         Table change = controller.nextChange(context.now());
-        RecoveryPlan plan = recovery.nextChange();
+        RecoveryPlan plan = recovery.nextChange(change);
         if (plan == null) {
             return change;
         }

@@ -1,5 +1,8 @@
 package io.lhstore.core.recovery;
 
+import static java.util.stream.Collectors.toMap;
+
+import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.core.txn.BucketService;
@@ -13,6 +16,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.Map;
 
 /** Ends the transactions that began before a recovery, as far as anybody knows their outcome. For one step. */
 final class OldLocks {
@@ -44,7 +48,7 @@ final class OldLocks {
         return bucket.fence() >= timestamp && primaries.isEmpty();
     }
 
-    /** Returns whether only stranded locks are left, which are then among the findings. */
+    /** Returns whether all that are left are stranded, and so among the findings, or wait behind such a lock. */
     boolean settle(Bucket bucket, BucketService service, Findings findings) {
         List<Command> locks = old(bucket);
         for (Command lock : locks) {
@@ -54,10 +58,16 @@ final class OldLocks {
                 ask(lock);
             }
         }
-        if (!seal(bucket, service) || !locks.stream().allMatch(lock -> stranded.contains(lock.getStart()))) {
+        List<Command> left = locks.stream()
+                .filter(lock -> stranded.contains(lock.getStart()))
+                .toList();
+        Map<ByteString, Long> blockedFrom = left.stream().collect(toMap(Command::getKey, Command::getStart, Math::min));
+        if (!seal(bucket, service)
+                || locks.stream()
+                        .anyMatch(lock -> lock.getStart() < blockedFrom.getOrDefault(lock.getKey(), timestamp))) {
             return false;
         }
-        for (Command lock : locks) {
+        for (Command lock : left) {
             findings.add(StrandedTransaction.newBuilder()
                     .setStart(lock.getStart())
                     .setPrimary(lock.getPrimary())

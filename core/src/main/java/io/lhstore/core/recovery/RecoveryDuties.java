@@ -138,14 +138,16 @@ public final class RecoveryDuties {
                 || (placement != null && !Generations.isReplaced(placement.getConfigIndex(), index));
     }
 
-    /** One bucket at a time, and each only where it is led. */
+    /** One bucket at a time, where it is led. A deposed leader that has not seen the seal may lack a commit too. */
     private void search() {
         if (searching || plan.getStage() != RecoveryPlan.Stage.SEARCHING) {
             return;
         }
         for (Replica replica : replicas.all()) {
-            Range range = replica.range();
-            if (replica.service() != null && range != null && !findings.done.covers(range)) {
+            if (replica.service() != null
+                    && replica.machine() instanceof Bucket bucket
+                    && bucket.fence() >= plan.getTimestamp()
+                    && !findings.done.covers(bucket.range())) {
                 searching = true;
                 LongOpenHashSet starts = LongOpenHashSet.toSet(plan.getTransactionsList().stream()
                         .filter(transaction -> !transaction.getDecided())

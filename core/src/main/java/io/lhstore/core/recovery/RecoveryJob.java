@@ -8,6 +8,7 @@ import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lineages;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RecoveryPlans;
+import io.lhstore.protocol.wire.Generation;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.RecoveryPlan.Stage;
@@ -15,8 +16,10 @@ import io.lhstore.protocol.wire.RecoveryReport;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.protocol.wire.StrandedTransaction;
+import io.lhstore.protocol.wire.Table;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,12 +90,12 @@ public final class RecoveryJob {
         call.reply(Code.OK);
     }
 
-    /** The plan that the table should have next, or null. It must apply before the next call. */
-    public @Nullable RecoveryPlan nextChange() {
+    /** The plan that the table should have next, together with that change, or null. It must apply before the next call. */
+    public @Nullable RecoveryPlan nextChange(@Nullable Table change) {
         RecoveryPlan order = ordered;
         ordered = null;
         if (order != null && isNext(order)) {
-            return order;
+            return sparingNewcomers(order, change);
         }
         RecoveryPlan plan = current();
         if (!RecoveryPlans.isRunning(plan) || context.generation() != RecoveryPlans.id(plan)) {
@@ -100,6 +103,16 @@ public final class RecoveryJob {
         }
         RecoveryPlan.Builder next = next(plan);
         return next == null ? null : next.setStep(plan.getStep() + 1).build();
+    }
+
+    /** Nodes may have joined since the plan was made, and may hold replicas by now. Nobody has named them as lost. */
+    private RecoveryPlan sparingNewcomers(RecoveryPlan order, @Nullable Table change) {
+        RecoveryPlan.Builder plan = order.toBuilder();
+        Generation.Builder newest =
+                plan.getLineageBuilder().getGenerationsBuilderList().getLast();
+        Stream.concat(layout.members().stream(), change == null ? Stream.of() : change.getMembersList().stream())
+                .forEach(member -> newest.setLastMember(Math.max(newest.getLastMember(), member.getId())));
+        return plan.build();
     }
 
     private RecoveryPlan current() {

@@ -76,9 +76,7 @@ final class Restoring {
                         .setRound(job.getRound())
                         .setKind(kind)
                         .setTimestamp(job.getRestore().getTimestamp())
-                        .setLost(kind == Kind.CLOSED
-                                && availability.isClosed()
-                                && availability.step().getRound() < job.getId())
+                        .setLost(availability.isClosed() && availability.step().getRound() < job.getId())
                         .build()),
                 null);
         return true;
