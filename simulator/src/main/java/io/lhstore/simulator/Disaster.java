@@ -150,11 +150,14 @@ final class Disaster {
     private List<Integer> lost() {
         return rescuer.recovery.suspects().stream()
                 .filter(id -> cluster.layout.member(id) != null)
-                .filter(id -> victims.contains(cluster.host(id))
-                        || cluster.host(id).isDestroyed()
-                        || (cluster.host(id).isUp()
-                                && cluster.host(id).inspect().getRefilling()))
+                .filter(id -> victims.contains(cluster.host(id)) || hasNoData(cluster.host(id)))
                 .toList();
+    }
+
+    private static boolean hasNoData(Host host) {
+        return host.isDestroyed()
+                || (host.isUp()
+                        && (host.inspect().getRefilling() || host.inspect().getTableVersion() == 0));
     }
 
     /** No disk is an old copy, and a group that has lost a node waits for that word after a restart of another. */

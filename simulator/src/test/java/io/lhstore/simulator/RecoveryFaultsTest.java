@@ -448,6 +448,8 @@ class RecoveryFaultsTest extends Script {
         survivor.start();
 
         recover();
+        // A client that had the snapshot open would refuse it by itself.
+        someone = client();
         assertThat(send(getAt("k/", snapshot)).getCode()).isEqualTo(Code.TOO_OLD);
     }
 
@@ -571,6 +573,7 @@ class RecoveryFaultsTest extends Script {
         rescuer.begin(plan);
         until("the search is over", verdict::hasCaught);
 
+        someone = client();
         send(secondaryCommit(other, start, commit));
         verdict.stopCatching();
         rescuer.await(plan);

@@ -1,0 +1,78 @@
+# A recovery that the cluster carries out
+
+## The problem
+
+`recover` was a row of steps in the command's memory, beside a cluster that did not know of them. Fault scripts and reading found eight
+ways in which that answered wrongly:
+
+| what happened | cause |
+|---|---|
+| A survivor paused, and its buckets were rebuilt empty | Whoever was silent counted as lost. |
+| An interrupted command, run again, did nothing | Only the first run knew what was unfilled. |
+| Half of a transaction that never committed appeared | A page of an observer's ledger has a made-up start, and passed for proof. |
+| An old snapshot read as empty, or lacked a value that it had shown | A rebuilt bucket answered for all times. |
+| A snapshot changed its value | The new oracle knew of stored timestamps only, not of holds and reads. |
+| A lost write was older than the period in doubt | The period began at a timestamp, and those run ahead of the clock. |
+| A commit came back after `outcome` had denied it | The survivor's whole log was applied, with a deposed leader's last entry. |
+| A transaction committed torn afterwards | Its secondary lock was lost, and its primary's bucket never heard of the recovery. |
+
+## Who owns the job
+
+| option | why not, or why |
+|---|---|
+| The command keeps a file of its progress | The cluster still doesn't know, and nothing goes on without the command. |
+| Each node logs the plan, and gossips it | Needs its own agreement on which of two plans counts, and on when a stage is over. |
+| The control leader sends orders, and records the answers | Every order needs a rule against arriving late. |
+| **The plan is in the table, and nodes follow it** | Built. It is how splits and moves work already. A node repeats all that it has done in the present step, so no leader need remember it, and a report of another step is ignored. |
+
+A lost control group is rebuilt with the plan in its first table, in one batch of the log. Its host follows from who answers, and from nothing
+that changes, so two commands can't choose two hosts. We had first chosen the node with the newest table, which gossip changes.
+
+A stage ends when the reported *hash ranges* cover the whole space. Counting buckets would need rules for splits and moves in mid-stage.
+
+## Ending older transactions
+
+A transaction may have lost a lock without anybody knowing which. So before a lost bucket serves, every other bucket raises its fence to the
+recovery's timestamp and rolls back its older primaries. That needs no new log command. It costs every open transaction one rerun, and makes
+the recovery wait for any unrelated bucket that has no leader. Refusing such commits by the table instead would not wait, but a leader with an old table would
+take them.
+
+A secondary commit below the fence now makes the bucket ask the primary. Otherwise a stalled client could commit one key after the search had
+found none.
+
+## The end of the survivor's log
+
+| option | cost |
+|---|---|
+| Apply it all, and list its commits | Invents a commit that a later leader overruled, beside secondaries that were rolled back. |
+| Drop it | Loses locks and secondary commits, which are true in any log. |
+| **Keep all but the primaries' decisions** | Built. Their locks stay, and are settled on proof. An acknowledged commit with no other trace is rolled back, and listed. |
+
+We looked for a way to prove such an entry committed, since a follower and its leader are a majority of three. There is none: a leader sends
+before it syncs, so it may have lost the entry in a power cut, and voted for a successor without it.
+
+A lock that stays can have a later one on the same key behind it, so a leader now queues those. And a replica that restarted knew its last
+commit only as an entry, so every quiet bucket lost one. A replica that has gone quiet now logs how far it has applied, at the next heartbeat.
+
+## Times and timestamps
+
+No timestamp bounds the period in doubt: an early commit timestamp can be lower than one that was logged before it. Nor does the time at which
+the survivor got an entry, since it may have lagged. A lock now carries its leader's time of day, at most every 100 ms, and whatever follows it
+in the log was acknowledged later.
+
+A read leaves no trace, so each node logs a mark 4 s above the timestamps that pass through it. No answer waits for that record. A gap remains only if
+timestamps jump by over 12 s, and the node loses power within one sync of answering, and every other node that saw them is lost with the
+oracle. A client that had such a snapshot open refuses it when it meets the new generation.
+
+## What the simulator found
+
+One seed in ten now has a `Disaster` under load and all other faults. `LossCheck` compares what clients were told with the versions that are left.
+
+- **A plan to rebuild a living bucket empty.** Its survivor was asked just before an earlier plan rebuilt it, and the table just after, so its
+  copy looked replaced. An answer that is older than the bucket's placement now makes no plan, and a plan that takes over keeps the hosts.
+- **The newest table was only on a node that the control group's host had never heard of.** Nodes only pulled tables from members that they knew.
+  One that has no control group now also asks whoever reports a newer one.
+- **A circle of waits.** The recovery waited for a bucket, which waited for `node trust`, which was refused because that node was waiting to be
+  refilled by the recovery. Trust now covers the groups that an emptied disk has got back.
+
+Two of our scripted tests at first passed with their bugs planted. The client had refused the old snapshot by itself, so no node was asked.
