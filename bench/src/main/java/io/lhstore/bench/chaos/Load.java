@@ -12,7 +12,10 @@ import java.util.function.Supplier;
 
 /** Workers on clients of every kind, a scanner, and the checker that follows them. */
 final class Load implements AutoCloseable {
-    private static final int WORKERS_PER_STORE = 6;
+    private static final int STORES_PER_KIND = 8;
+    /** The other stores of a kind have one worker each. */
+    private static final int WORKERS_IN_FIRST_STORE = 6;
+
     /** So near the time of a commit that many end with an unknown outcome. */
     private static final Duration HASTY = Duration.ofMillis(10);
 
@@ -26,6 +29,7 @@ final class Load implements AutoCloseable {
     private final KeySpace keys = new KeySpace();
     private final List<Store> stores = new ArrayList<>();
     private final List<Worker> workers = new ArrayList<>();
+    private final List<Worker> oneOfEachStore = new ArrayList<>();
     private final List<CompletableFuture<Void>> threads = new ArrayList<>();
     private volatile boolean stopped;
     private int checks;
@@ -41,10 +45,13 @@ final class Load implements AutoCloseable {
     }
 
     private void hire(String kind, Store.Builder builder) {
-        Store store = builder.connect();
-        stores.add(store);
-        for (int i = 0; i < WORKERS_PER_STORE; i++) {
-            workers.add(new Worker(kind + "-" + i, store, history, keys, journal));
+        for (int number = 0; number < STORES_PER_KIND; number++) {
+            Store store = builder.connect();
+            stores.add(store);
+            for (int i = 0; i < (number == 0 ? WORKERS_IN_FIRST_STORE : 1); i++) {
+                workers.add(new Worker(kind + "-" + number + "-" + i, store, history, keys, journal));
+            }
+            oneOfEachStore.add(workers.getLast());
         }
     }
 
@@ -83,8 +90,7 @@ final class Load implements AutoCloseable {
     /** On a healed cluster: every client must commit again, and a last scan must hold all that was committed. */
     void finish(Store patient) {
         stop();
-        for (int i = 0; i < workers.size(); i += WORKERS_PER_STORE) {
-            Worker worker = workers.get(i);
+        for (Worker worker : oneOfEachStore) {
             Patience.await("a commit by every client", () -> worker.tolerate(worker::transact) ? null : "none yet");
         }
         stores.forEach(
