@@ -14,6 +14,8 @@ package io.lhstore.client;
  * @param retries requests sent again
  * @param conflicts attempts at a commit that met another transaction
  * @param turns turns granted on contended keys
+ * @param queuedMillis the sum of the waits for a place among {@code maxTransactions}, and of those beside a hot row
+ * @param delayedMillis the sum of the waits for overloaded nodes
  */
 public record Statistics(
         int image,
@@ -26,7 +28,7 @@ public record Statistics(
         long adjustments,
         long retries,
         long conflicts,
-        long turns) {
+        long turns, long queuedMillis, long delayedMillis) {
 
     /** The counts of both, with the larger image. */
     public Statistics plus(Statistics other) {
@@ -41,6 +43,6 @@ public record Statistics(
                 adjustments + other.adjustments,
                 retries + other.retries,
                 conflicts + other.conflicts,
-                turns + other.turns);
+                turns + other.turns, queuedMillis + other.queuedMillis, delayedMillis + other.delayedMillis);
     }
 }

@@ -195,6 +195,7 @@ final class Scale {
     private void chargeForWork() {
         cluster.wires.setWeather(new Weather(
                 0, 0, new Latency(shape.roundTripMillis * MILLI / 2, 0.1, 10L * shape.roundTripMillis * MILLI)));
+        cluster.wires.keepOrder();
         List<Double> speeds = new ArrayList<>();
         for (int i = 0; i < shape.nodes; i++) {
             speeds.add(StrictMath.pow(shape.spread, i / (shape.nodes - 1.0) - 0.5));

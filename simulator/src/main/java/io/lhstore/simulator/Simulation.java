@@ -12,6 +12,7 @@ import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.FrameText;
 import io.lhstore.simulator.world.Hardware;
+import io.lhstore.simulator.world.Processor;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Latency;
 import io.lhstore.simulator.world.Violation;
@@ -83,6 +84,10 @@ public final class Simulation {
                 new Weather(0, 0, new Latency(dice.scaled(50, 5 * MILLI), dice.oneOf(0, 2) / 100.0, 30 * MILLI));
         cluster.wires.setWeather(usual);
         scenario.nodes().forEach(cluster::add);
+        if (dice.chance(0.2)) {
+            world.note("run", "runs on unequal processors");
+            cluster.hosts().forEach(host -> host.runOn(new Processor(world.newDice(), dice.scaled(20, 100) / 100.0, 20 * MILLI)));
+        }
         cluster.init(Parameters.newBuilder()
                 .setReplicas(scenario.replicas())
                 .setInitialBuckets(scenario.initialBuckets())

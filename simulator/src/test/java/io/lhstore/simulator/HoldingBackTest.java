@@ -153,12 +153,12 @@ class HoldingBackTest extends Script {
                 .filter(bucket -> !leader(bucket).equals(flooded))
                 .findFirst()
                 .orElseThrow();
-        flooded.runOn(new Processor(world.newDice(), 0.5, 0));
-        List<Client> clients = IntStream.range(0, 200).mapToObj(i -> client()).toList();
-        int peak = commitsOf(clients.subList(0, 100), 1, () -> {});
+        flooded.runOn(new Processor(world.newDice(), 0.1, 0));
+        List<Client> clients = IntStream.range(0, 100).mapToObj(i -> client()).toList();
+        int peak = commitsOf(clients.subList(0, 40), 1, () -> {});
 
         int[] beside = {0};
-        int flood = commitsOf(clients, 10, () -> {
+        int flood = commitsOf(clients, 8, () -> {
             assertThat(flooded.inspect().getStartDelayMillis()).isGreaterThan(500);
             assertThat(flooded.inspect().getQueueMillis()).isLessThan(100);
             beside[0] = rate(clients.getFirst(), calm);
@@ -168,7 +168,7 @@ class HoldingBackTest extends Script {
 
         seconds(5);
         assertThat(flooded.inspect().getStartDelayMillis()).isZero();
-        assertAsFastAsANewOne(clients.getFirst(), 0);
+        assertThat(rate(clients.getFirst(), 0)).isGreaterThan(rate(client(), 0) * 9 / 10);
     }
 
     private int commitsOf(List<Client> clients, int atOnce, Runnable meanwhile) {

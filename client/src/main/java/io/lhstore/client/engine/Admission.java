@@ -17,6 +17,7 @@ final class Admission {
     private record Waiter(CompletableFuture<Void> admitted, long arrival, long deadline) {}
 
     private final Timers timers;
+    private final Tally tally;
     private final IntUnaryOperator toHold;
     private int limit;
     private final Timers.Chore expiry;
@@ -24,7 +25,8 @@ final class Admission {
     private int inProgress;
 
     /** @param toHold given the number in progress, how many should wait briefly although there is room */
-    Admission(Timers timers, int limit, IntUnaryOperator toHold) {
+    Admission(Timers timers, Tally tally, int limit, IntUnaryOperator toHold) {
+        this.tally = tally;
         this.toHold = toHold;
         this.timers = timers;
         this.limit = limit;
@@ -62,6 +64,7 @@ final class Admission {
     void admit() {
         while (!queue.isEmpty() && isOpen() && !isHeld(queue.element())) {
             inProgress++;
+            tally.queuedMillis += timers.now() - queue.element().arrival;
             queue.remove().admitted.complete(null);
         }
     }

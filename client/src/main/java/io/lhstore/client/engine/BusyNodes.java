@@ -77,12 +77,14 @@ final class BusyNodes {
     private final Timers timers;
     private final Random random;
     private final Function<ByteString, @Nullable Peer> leaderOf;
+    private final Tally tally;
     private final Timers.Chore checker;
     private List<Waiter> waiters = new ArrayList<>();
     private long anyBusyUntil = Long.MIN_VALUE;
     private boolean closed;
 
-    BusyNodes(Timers timers, Random random, Function<ByteString, @Nullable Peer> leaderOf) {
+    BusyNodes(Timers timers, Random random, Function<ByteString, @Nullable Peer> leaderOf, Tally tally) {
+        this.tally = tally;
         this.timers = timers;
         this.random = random;
         this.leaderOf = leaderOf;
@@ -124,6 +126,7 @@ final class BusyNodes {
         long left = (long) (delay * waiter.share) - waiter.ticket.waitedMillis - waited;
         if (busiest == null || left <= 0 || closed) {
             waiter.ticket.waitedMillis += waited;
+            tally.delayedMillis += waited;
             waiter.passed.complete(null);
         } else if (timers.now() >= waiter.givesUpAt) {
             waiter.passed.completeExceptionally(new UnavailableException(

@@ -208,7 +208,6 @@ final class Calls {
             case PREVIEW -> call.answered.accept(response);
             case OK, CONFLICT, ROLLED_BACK, UNDECIDED, TOO_OLD, NOT_PENDING -> {
                 cancel(call);
-                backoff.answered();
                 call.answered.accept(response);
             }
             case INVALID, FORBIDDEN, UNSUPPORTED, UNRECOGNIZED ->

@@ -49,9 +49,9 @@ public final class Engine {
         this.calls = new Calls(timers, peers, router, backoff, tally);
         this.oracle = new Oracle(timers, calls);
         this.renewals = new Renewals(timers, calls);
-        this.busyNodes = new BusyNodes(timers, random, router::leaderOf);
-        this.admission = new Admission(timers, options.maxTransactions(), restraint::toHold);
-        this.readAdmission = new Admission(timers, READS_AT_ONCE, inProgress -> 0);
+        this.busyNodes = new BusyNodes(timers, random, router::leaderOf, tally);
+        this.admission = new Admission(timers, tally, options.maxTransactions(), restraint::toHold);
+        this.readAdmission = new Admission(timers, tally, READS_AT_ONCE, inProgress -> 0);
     }
 
     /** Sets the time, in milliseconds from any origin, and does what is due. */

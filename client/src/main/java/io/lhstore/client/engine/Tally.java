@@ -14,6 +14,8 @@ final class Tally {
     long retries;
     long conflicts;
     long turns;
+    long queuedMillis;
+    long delayedMillis;
 
     Statistics statistics(int image) {
         return new Statistics(
@@ -27,6 +29,6 @@ final class Tally {
                 adjustments,
                 retries,
                 conflicts,
-                turns);
+                turns, queuedMillis, delayedMillis);
     }
 }

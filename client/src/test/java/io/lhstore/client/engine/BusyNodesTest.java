@@ -21,6 +21,7 @@ class BusyNodesTest {
         script.pass(499);
         script.expect();
         script.pass(1001);
+        assertThat(script.engine.statistics().delayedMillis()).isBetween(500L, 1500L);
         script.expectOne("2 timestamps 1");
     }
 

@@ -62,6 +62,8 @@ public final class Wires {
     private final List<Cut> cuts = new ArrayList<>();
     private final List<Delay> delays = new ArrayList<>();
     private final List<Tap> taps = new ArrayList<>();
+    private final Map<Long, Long> lastDue = new HashMap<>();
+    private boolean ordered;
     private Weather weather = Weather.CALM;
 
     public Wires(World world) {
@@ -82,6 +84,11 @@ public final class Wires {
 
     public void setWeather(Weather weather) {
         this.weather = weather;
+    }
+
+    /** From now on no frame overtakes another between the same two ports, as on a connection. */
+    public void keepOrder() {
+        ordered = true;
     }
 
     public Cut cut(List<Port> from, List<Port> to, boolean holding) {
@@ -159,9 +166,14 @@ public final class Wires {
             world.trace(to.endpoint.name(), () -> "LOST from " + from.endpoint.name() + " " + FrameText.of(frame));
         } else {
             do {
-                world.after(weather.latency.draw(dice) + delayOf(from, to), () -> inject(from, to, frame));
+                world.after(inOrder(from, to, weather.latency.draw(dice) + delayOf(from, to)), () -> inject(from, to, frame));
             } while (dice.chance(weather.duplication));
         }
+    }
+
+    private long inOrder(Port from, Port to, long micros) {
+        long pair = (long) from.number * Integer.MAX_VALUE + to.number;
+        return ordered ? lastDue.merge(pair, world.now() + micros, Math::max) - world.now() : micros;
     }
 
     private long delayOf(Port from, Port to) {
