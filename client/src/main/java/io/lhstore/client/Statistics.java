@@ -28,7 +28,9 @@ public record Statistics(
         long adjustments,
         long retries,
         long conflicts,
-        long turns, long queuedMillis, long delayedMillis) {
+        long turns,
+        long queuedMillis,
+        long delayedMillis) {
 
     /** The counts of both, with the larger image. */
     public Statistics plus(Statistics other) {
@@ -43,6 +45,8 @@ public record Statistics(
                 adjustments + other.adjustments,
                 retries + other.retries,
                 conflicts + other.conflicts,
-                turns + other.turns, queuedMillis + other.queuedMillis, delayedMillis + other.delayedMillis);
+                turns + other.turns,
+                queuedMillis + other.queuedMillis,
+                delayedMillis + other.delayedMillis);
     }
 }

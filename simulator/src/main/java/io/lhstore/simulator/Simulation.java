@@ -12,9 +12,9 @@ import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.FrameText;
 import io.lhstore.simulator.world.Hardware;
-import io.lhstore.simulator.world.Processor;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Latency;
+import io.lhstore.simulator.world.Processor;
 import io.lhstore.simulator.world.Violation;
 import io.lhstore.simulator.world.Wires.Weather;
 import io.lhstore.simulator.world.World;
@@ -86,7 +86,9 @@ public final class Simulation {
         scenario.nodes().forEach(cluster::add);
         if (dice.chance(0.2)) {
             world.note("run", "runs on unequal processors");
-            cluster.hosts().forEach(host -> host.runOn(new Processor(world.newDice(), dice.scaled(20, 100) / 100.0, 20 * MILLI)));
+            cluster.hosts()
+                    .forEach(host ->
+                            host.runOn(new Processor(world.newDice(), dice.scaled(20, 100) / 100.0, 20 * MILLI)));
         }
         cluster.init(Parameters.newBuilder()
                 .setReplicas(scenario.replicas())

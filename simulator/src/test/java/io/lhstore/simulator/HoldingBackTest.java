@@ -9,10 +9,10 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.Request;
-import io.lhstore.simulator.world.Wires.Tap;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Latency;
 import io.lhstore.simulator.world.Processor;
+import io.lhstore.simulator.world.Wires.Tap;
 import io.lhstore.simulator.world.Wires.Weather;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +41,8 @@ class HoldingBackTest extends Script {
         private void next(String key) {
             worker.launch(
                     () -> worker.transact(
-                            (client, txn) -> txn.get(List.of(key)).thenRun(() -> txn.write(key, "v" + ++columns)), true),
+                            (client, txn) -> txn.get(List.of(key)).thenRun(() -> txn.write(key, "v" + ++columns)),
+                            true),
                     committed -> {
                         commits += committed ? 1 : 0;
                         if (!stopped) {
@@ -121,7 +122,9 @@ class HoldingBackTest extends Script {
     @Test
     void idleObserverWorkersHoldNothingBack() {
         start();
-        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setDefineObserver(ObserverDefinition.newBuilder().setName("idle"))));
+        send(Request.newBuilder()
+                .setAdmin(AdminRequest.newBuilder()
+                        .setDefineObserver(ObserverDefinition.newBuilder().setName("idle"))));
         for (int worker = 1; worker <= 8; worker++) {
             long id = worker;
             someone.submit(() -> new Feed(someone.engine, "idle", id, 16, notice -> new CompletableFuture<>()).start());
@@ -137,7 +140,9 @@ class HoldingBackTest extends Script {
         Runnable near = cluster.wires.delay(someone.port, 120 * MILLI, 1);
         Loop loop = new Loop(someone, 0, 100);
         seconds(3);
-        assertThat(loop.commitsIn(3 * SECOND) / 3).as("five round trips each, at most").isGreaterThan(100 * 1000 / (5 * 130));
+        assertThat(loop.commitsIn(3 * SECOND) / 3)
+                .as("five round trips each, at most")
+                .isGreaterThan(100 * 1000 / (5 * 130));
         loop.stop();
         near.run();
     }
@@ -172,7 +177,8 @@ class HoldingBackTest extends Script {
     }
 
     private int commitsOf(List<Client> clients, int atOnce, Runnable meanwhile) {
-        List<Loop> loops = clients.stream().map(client -> new Loop(client, 0, atOnce)).toList();
+        List<Loop> loops =
+                clients.stream().map(client -> new Loop(client, 0, atOnce)).toList();
         seconds(3);
         loops.forEach(loop -> loop.commits = 0);
         seconds(3);

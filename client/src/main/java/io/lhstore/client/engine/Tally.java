@@ -29,6 +29,8 @@ final class Tally {
                 adjustments,
                 retries,
                 conflicts,
-                turns, queuedMillis, delayedMillis);
+                turns,
+                queuedMillis,
+                delayedMillis);
     }
 }

@@ -20,8 +20,8 @@ final class StartDelay {
     private static final double GAIN = 0.5;
     /** A transaction waits in about so many queues. To add them to the delay slows the starts as soon as a queue grows. */
     private static final int DAMPING = 6;
-    /** At this growth no transaction starts. */
-    private static final double FASTEST_GROWTH = 2;
+    /** Hardly any transaction starts at this growth. More would only leave the node idle once its queue is gone. */
+    private static final double FASTEST_GROWTH = 1;
     /** After this long without a queue, the delay falls faster with each {@link #CALM_MILLIS}. */
     private static final int PATIENCE_MILLIS = 1000;
 

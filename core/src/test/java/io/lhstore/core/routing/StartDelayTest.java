@@ -36,7 +36,7 @@ class StartDelayTest {
 
     @Test
     void tenSecondsOfDelayAreForgottenWithinFive() {
-        turns(27, 190, 50);
+        turns(50, 190, 50);
         assertThat(delay.millis()).isGreaterThan(9000);
         turns(500, 0, 50);
         assertThat(delay.millis()).isZero();

@@ -166,7 +166,9 @@ public final class Wires {
             world.trace(to.endpoint.name(), () -> "LOST from " + from.endpoint.name() + " " + FrameText.of(frame));
         } else {
             do {
-                world.after(inOrder(from, to, weather.latency.draw(dice) + delayOf(from, to)), () -> inject(from, to, frame));
+                world.after(
+                        inOrder(from, to, weather.latency.draw(dice) + delayOf(from, to)),
+                        () -> inject(from, to, frame));
             } while (dice.chance(weather.duplication));
         }
     }
