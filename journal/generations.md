@@ -55,3 +55,6 @@ acknowledgements that wait for a sync. A restart does exactly that, so the proce
 for 4 s, and if peers go on hearing the other for 1.5 s, it exits for good instead. Time decides only between those two exits.
 
 The cost is 11 bytes in a frame between nodes that carries Raft or a report, and one map lookup.
+
+On real processes, a twin on an empty folder took over, and the older exited 9 s after the twin was launched. A twin that peers never answer, because
+their connections lead to the older, does not join, and the older goes on.
