@@ -49,6 +49,19 @@ count as settling. The figures are of the sixth and seventh round, in one run ea
 It took 25 hand-overs in 9 s, and none after that. The gain in latency is small, and the p99 there is that of the pauses. What it buys is a margin on the
 weakest machine. In `HeadroomTest`, a machine of 0.28 times the speed is 200 to 300 ms late with an even share, and under 15 ms once relieved; without the wait in step 3, it was set aside.
 
+## The oracle's node, starved or silent
+
+One simulated run each: five unequal nodes that also host the oracle, 40 clients, 300 a second for each node, and a quiet p99 of 80 to 300 ms.
+
+| the oracle's node | worst p99 of a second | p99 is back in the |
+|---|---|---|
+| is paused | 0.9 s | next second |
+| runs a fifth of the time | 1.8 s | fifth second |
+
+The starved node was named within a second, and led nothing within two. The median was back in the third. The slow transactions after that are probably those that it had asked
+to wait: its start delay reached 1.1 s. Real processes took 3.5 s and 11 s before these changes, and have not been timed since;
+`bin/lab failover --faults PAUSE_ORACLE,STARVE_ORACLE` does that.
+
 ## Probes
 
 They cost a serving node 150 frames and 100 syncs a second. A node now probes 8 times a second, and 50 for 2 s after it has seen anything late. With 4 a second and 1 s, the
