@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.Lineages;
 import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.Holdup;
 import io.lhstore.protocol.wire.Impairment;
@@ -11,6 +12,7 @@ import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.Placement;
+import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Table;
 import java.util.HashMap;
 import java.util.List;
@@ -181,6 +183,19 @@ class DiagnosisTest {
         assertThat(String.join("\n", status().problems()))
                 .contains("bucket 0: a majority is lost", "node 3 and node 4 came back empty")
                 .doesNotContain("node trust", "node remove", "no action");
+    }
+
+    @Test
+    void aRecoveryIsShownWithItsStageAndWhatWaitsForIt() {
+        RecoveryPlan.Builder plan = RecoveryPlan.newBuilder()
+                .setLineage(Lineages.extend(Lineages.founding(7), 0xabc, List.of(), 5))
+                .setStage(RecoveryPlan.Stage.REBUILDING);
+        plan.addGroupsBuilder().setHost(5);
+        layout.apply(layout.since(1).toBuilder().setVersion(2).setRecovery(plan).build());
+        assertThat(status().healthy()).isFalse();
+        nodes.get(3).clearLeads();
+        assertThat(String.join("\n", status().problems()))
+                .contains("recovery abc is rebuilding the lost buckets", "bucket 0: waiting for the recovery");
     }
 
     @Test
