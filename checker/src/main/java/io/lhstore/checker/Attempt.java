@@ -33,6 +33,7 @@ public final class Attempt implements AutoCloseable {
     private final NavigableMap<String, @Nullable String> writes = new TreeMap<>();
     private long start;
     private long commit;
+    private boolean handedOver;
     private @Nullable Fate fate;
     private long acknowledgedAt = Long.MAX_VALUE;
 
@@ -123,6 +124,13 @@ public final class Attempt implements AutoCloseable {
         }
     }
 
+    /** A node may take the commit's timestamp, and so do that even after the client has given up. */
+    public void handedOver() {
+        synchronized (history) {
+            handedOver = true;
+        }
+    }
+
     /** The commit was acknowledged, at once or through its handle. Without writes, the timestamp means nothing. */
     public void committed(long timestamp) {
         synchronized (history) {
@@ -151,7 +159,9 @@ public final class Attempt implements AutoCloseable {
     /** The client gave up or crashed in mid-commit. {@link #committed} or {@link #aborted} may follow at any time. */
     public void unknown() {
         synchronized (history) {
-            history.abandoned(fate());
+            if (!handedOver) {
+                history.abandoned(fate());
+            }
             history.ended(this);
         }
     }

@@ -51,6 +51,9 @@ final class Cluster {
     private Consumer<RowChange> rowWitness = change -> {};
     private BiConsumer<Host, ClusterJob> carrier = (host, job) -> {};
 
+    /** How many clients each node is told that it has. */
+    int crowd;
+
     Cluster(World world, Settings settings, Supplier<Hardware> hardware, int nodesPerMachine, int zones) {
         this.world = world;
         this.wires = new Wires(world);
@@ -85,6 +88,11 @@ final class Cluster {
             @Override
             public long busyMicros() {
                 return host.busyMicros();
+            }
+
+            @Override
+            public int clients() {
+                return crowd;
             }
 
             @Override

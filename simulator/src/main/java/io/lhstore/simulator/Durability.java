@@ -89,6 +89,7 @@ final class Durability {
 
     private void asks(Port client, Request request) {
         if (request.hasPrewrite()
+                || request.getCoordinate().hasCommit()
                 || (request.hasCommit() && !request.getCommit().getSecondary())) {
             asked.put(new Asked(client.number(), request.getId()), request);
         }
@@ -101,7 +102,7 @@ final class Durability {
         if (request != null) {
             Write write = request.hasPrewrite()
                     ? new Write(request.getKey(), request.getTimestamp())
-                    : new Write(ByteString.EMPTY, request.getCommit().getCommit());
+                    : new Write(ByteString.EMPTY, response.getTimestamp());
             int disks = syncedBy.getOrDefault(write, new BitSet()).cardinality();
             Violation.unless(
                     disks >= majority,

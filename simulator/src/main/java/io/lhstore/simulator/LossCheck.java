@@ -7,6 +7,8 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Lineages;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RecoveryPlans;
+import io.lhstore.protocol.wire.Coordinate;
+import io.lhstore.protocol.wire.Coordinated;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.PeerMessage;
@@ -44,9 +46,15 @@ final class LossCheck {
         long commitSentAt;
         long acknowledgedMillis;
         boolean aborted;
+        /** Then any copy may have chosen the commit timestamp, so it is known only from an answer or a version. */
+        boolean handedOver;
 
         Transaction(long start) {
             this.start = start;
+        }
+
+        void learnCommit(long timestamp) {
+            commit = handedOver && commit == 0 ? timestamp : commit;
         }
     }
 
@@ -93,7 +101,7 @@ final class LossCheck {
 
     private void asks(Port client, Request request) {
         boolean decides = request.hasCommit() && !request.getCommit().getSecondary();
-        if (request.hasGet() || request.hasCheck() || decides) {
+        if (request.hasGet() || request.hasCheck() || request.hasCoordinate() || decides) {
             asked.put(new Asked(client.number(), request.getId()), request);
         }
         if (request.hasPrewrite()) {
@@ -101,9 +109,18 @@ final class LossCheck {
             of(request)
                     .writes
                     .put(request.getKey(), prewrite.hasValue() ? Optional.of(prewrite.getValue()) : Optional.empty());
+        } else if (request.getCoordinate().hasCommit() && !of(request).handedOver) {
+            Transaction writer = of(request);
+            writer.handedOver = true;
+            writer.commitSentAt = cluster.world.now();
+            for (Coordinate.Write write : request.getCoordinate().getCommit().getWritesList()) {
+                writer.writes.put(
+                        write.getKey().getEncoded(),
+                        write.hasValue() ? Optional.of(write.getValue()) : Optional.empty());
+            }
         } else if (request.hasRollback()) {
             of(request).aborted = true;
-        } else if (decides && of(request).commit == 0) {
+        } else if (decides && of(request).commit == 0 && !of(request).handedOver) {
             of(request).commit = request.getCommit().getCommit();
             of(request).commitSentAt = cluster.world.now();
         }
@@ -113,13 +130,23 @@ final class LossCheck {
         Request request = asked.get(new Asked(client.number(), response.getId()));
         if (request == null) {
             return;
-        } else if (response.getCode() == Response.Code.ROLLED_BACK) {
+        } else if (request.getCoordinate().hasRead()) {
+            for (int i = 0; i < response.getCoordinated().getFoundCount(); i++) {
+                Coordinated.Found found = response.getCoordinated().getFound(i);
+                ByteString key = request.getCoordinate().getRead().getKeys(i).getEncoded();
+                if (!found.getOmitted()) {
+                    Optional<ByteString> value = found.hasValue() ? Optional.of(found.getValue()) : Optional.empty();
+                    reads.add(new Read(key, response.getTimestamp(), value, generation));
+                }
+            }
+        } else if (response.getCode() == Response.Code.ROLLED_BACK || response.getCode() == Response.Code.CONFLICT) {
             of(request).aborted = true;
         } else if (response.getCode() == Response.Code.OK && request.hasGet()) {
             Optional<ByteString> value = response.hasValue() ? Optional.of(response.getValue()) : Optional.empty();
             reads.add(new Read(request.getKey(), request.getTimestamp(), value, generation));
         } else if (response.getCode() == Response.Code.OK && of(request).acknowledgedMillis == 0) {
             of(request).acknowledgedMillis = host.clock().wallMillis();
+            of(request).learnCommit(response.getTimestamp());
         }
     }
 
@@ -158,6 +185,9 @@ final class LossCheck {
         long before = 0;
         for (RowChange.Version version : versions.values()) {
             Transaction writer = transactions.get(version.start());
+            if (writer != null) {
+                writer.learnCommit(version.commit());
+            }
             Violation.unless(
                     writer != null && !writer.aborted && writer.commit == version.commit(),
                     () -> "invented: " + FrameText.key(version.key()) + " by " + version.start());
@@ -206,7 +236,7 @@ final class LossCheck {
             return;
         }
         boolean ofLostWrite = transactions.headMap(read.snapshot).values().stream()
-                .anyMatch(writer -> writer.commit != 0
+                .anyMatch(writer -> (writer.commit != 0 || writer.handedOver)
                         && !writer.aborted
                         && read.value.equals(writer.writes.get(read.key))
                         && !isKept(writer, read.key));

@@ -161,9 +161,16 @@ final class Recorded {
 
     private void failed(Throwable failure) {
         if (Engine.cause(failure) instanceof CommitUnknownException) {
+            noteHandOver();
             attempt.unknown();
         } else {
             attempt.aborted();
+        }
+    }
+
+    private void noteHandOver() {
+        if (txn.wasHandedOver()) {
+            attempt.handedOver();
         }
     }
 
@@ -194,6 +201,7 @@ final class Recorded {
     }
 
     void close() {
+        noteHandOver();
         txn.close();
         attempt.close();
     }

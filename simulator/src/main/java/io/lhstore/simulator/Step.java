@@ -23,6 +23,9 @@ enum Step {
     PREWRITE,
     PRIMARY_COMMIT,
     LOCK_CHECK,
+    /** A client hands its commit to a node. */
+    COORDINATION,
+    SECONDARY_COMMIT,
     FORWARD;
 
     boolean isIn(Frame frame) {
@@ -46,6 +49,10 @@ enum Step {
                         frame,
                         request -> request.hasCommit() && !request.getCommit().getSecondary());
             case PREWRITE -> request(frame, Request::hasPrewrite);
+            case COORDINATION ->
+                request(frame, request -> request.getCoordinate().hasCommit());
+            case SECONDARY_COMMIT ->
+                request(frame, request -> request.getCommit().getSecondary());
             case LOCK_CHECK -> request(frame, Request::hasCheck);
             case FORWARD -> request(frame, request -> request.getForwards() > 0);
         };

@@ -63,12 +63,14 @@ final class Workload {
 
     private Worker hire() {
         boolean faults = !scenario.faults().isEmpty();
+        cluster.crowd = dice.oneOf(0, 1000);
         Options options = new Options(
                 faults ? dice.oneOf(300, 1500, 5000, 30_000) : Options.DEFAULT.timeoutMillis(),
                 dice.chance(0.6),
                 dice.chance(0.2),
                 dice.chance(0.8),
-                dice.oneOf(2, 100, 100));
+                dice.oneOf(2, 100, 100),
+                dice.pick(List.of(Options.Path.values())));
         workers.add(new Worker(new Client(cluster, history, "client" + ++names, options), faults));
         return workers.getLast();
     }

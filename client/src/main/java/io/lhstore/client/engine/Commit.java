@@ -84,9 +84,8 @@ final class Commit {
         this.shared = shared;
     }
 
-    /** @param shared whether it is to be {@linkplain #handOver handed over} */
-    static Commit of(Engine engine, long start, Writes writes, Turns turns, long deadline, boolean shared) {
-        Commit commit = new Commit(engine, start, new ArrayList<>(writes.view().entrySet()), turns, deadline, shared);
+    static Commit of(Engine engine, long start, Writes writes, Turns turns, long deadline) {
+        Commit commit = new Commit(engine, start, new ArrayList<>(writes.view().entrySet()), turns, deadline, false);
         Collections.swap(commit.writes, 0, commit.choosePrimary());
         if (needsStandIn(commit.writes)) {
             commit.writes.add(0, Map.entry(standIn(start), Optional.empty()));
@@ -94,8 +93,8 @@ final class Commit {
         return commit;
     }
 
-    /** One that was handed over, with its primary first. */
-    static Commit ofAnother(
+    /** The first write is the primary. */
+    static Commit shared(
             Engine engine,
             long start,
             List<Map.Entry<ByteString, Optional<ByteString>>> writes,
@@ -124,31 +123,22 @@ final class Commit {
                 new byte[0]);
     }
 
-    /**
-     * A contended key, since the primary is unlocked first. Otherwise the shortest, since every lock names it. But a
-     * commit is handed to its primary's leader, so there it is the largest value, which then takes no extra hop.
-     */
+    /** A contended key, since the primary is unlocked first. Otherwise the shortest, since every lock names it. */
     private int choosePrimary() {
         // Keys are in hash order, so the first of many would put every large transaction's primary in the same buckets.
         int first =
                 writes.size() > UNACKNOWLEDGED_KEYS ? Math.floorMod(Long.hashCode(start * SCATTER), writes.size()) : 0;
-        int best = first;
+        int shortest = first;
         for (int step = 0; step < writes.size(); step++) {
             int i = (first + step) % writes.size();
             if (turns.ticketFor(key(i)) != 0) {
                 return i;
             }
-            if (shared
-                    ? valueBytes(i) > valueBytes(best)
-                    : key(i).size() < key(best).size()) {
-                best = i;
+            if (key(i).size() < key(shortest).size()) {
+                shortest = i;
             }
         }
-        return best;
-    }
-
-    private int valueBytes(int index) {
-        return writes.get(index).getValue().orElse(ByteString.EMPTY).size();
+        return shortest;
     }
 
     Handle handle() {
@@ -186,7 +176,7 @@ final class Commit {
 
     /** Like {@link #run}, but asks a node first. Without a clear answer, this becomes one more copy of the commit. */
     CompletableFuture<Long> handOver() {
-        return engine.delegation.commit(start, writes, turns, deadline).thenCompose(answer -> {
+        return engine.delegation.commit(start, writes, deadline).thenCompose(answer -> {
             if (answer.getCode() == Response.Code.OK) {
                 succeed(answer.getTimestamp());
             } else if (answer.getCode() == Response.Code.CONFLICT) {
@@ -298,7 +288,7 @@ final class Commit {
                 deadline,
                 response -> {
                     switch (response.getCode()) {
-                        case OK -> succeed(response.getTimestamp());
+                        case OK -> succeed(shared ? response.getTimestamp() : decision.getCommit());
                         case ROLLED_BACK ->
                             rollBack(writes.size(), new ConflictException("rolled back: its locks had expired"));
                         default -> unknown(Engine.failure(response));

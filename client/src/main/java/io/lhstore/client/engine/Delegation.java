@@ -6,10 +6,13 @@ import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.KeyName;
 import io.lhstore.protocol.wire.Response;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Leaves a small transaction's first reads and its commit to a node, where that saves frames. It is only a short cut:
@@ -40,27 +43,41 @@ final class Delegation {
     }
 
     boolean takesFirstRead(List<ByteString> keys) {
-        return isAllowed()
-                && (isForced() || (invited && engine.admission.inProgress() <= MOST_IN_PROGRESS))
+        boolean wanted = switch (engine.options.path()) {
+            case CHOSEN -> invited && engine.admission.inProgress() <= MOST_IN_PROGRESS;
+            case DIRECT -> false;
+            case COORDINATED -> true;
+        };
+        return wanted
+                && engine.featureLevel() >= Operation.COORDINATE.featureLevel()
                 && !keys.isEmpty()
                 && keys.size() <= MOST_KEYS;
     }
 
-    /** @param smoothly whether a node took its first read, and found nobody queueing for those keys */
-    boolean takesCommit(Writes writes, boolean smoothly) {
-        return (smoothly || (isAllowed() && isForced()))
-                && writes.view().size() <= MOST_KEYS
-                && writes.bytes() <= MOST_BYTES
-                && writes.view().keySet().stream().noneMatch(Notices::isInternal);
-    }
-
-    private boolean isAllowed() {
-        return engine.options.path() != Options.Path.DIRECT
-                && engine.featureLevel() >= Operation.COORDINATE.featureLevel();
-    }
-
-    private boolean isForced() {
-        return engine.options.path() == Options.Path.COORDINATED;
+    /**
+     * The writes with their primary first, or null if the client is to commit them itself. Only the primary can say that
+     * such a commit failed, so it must be a key whose bucket has just answered a read. Of those it has the largest value,
+     * which then takes no extra hop.
+     */
+    static @Nullable List<Map.Entry<ByteString, Optional<ByteString>>> arrange(Writes writes, List<ByteString> read) {
+        if (read.isEmpty() || writes.view().size() > MOST_KEYS || writes.bytes() > MOST_BYTES) {
+            return null;
+        }
+        List<Map.Entry<ByteString, Optional<ByteString>>> all =
+                new ArrayList<>(writes.view().entrySet());
+        int largest = -1;
+        for (int i = 0; i < all.size(); i++) {
+            ByteString key = all.get(i).getKey();
+            int size = all.get(i).getValue().orElse(ByteString.EMPTY).size();
+            if (Notices.isInternal(key)) {
+                return null;
+            }
+            if (size > largest && read.contains(key)) {
+                largest = size;
+                Collections.swap(all, 0, i);
+            }
+        }
+        return largest < 0 ? null : all;
     }
 
     /** The transaction has waited for these keys' nodes already. */
@@ -75,17 +92,12 @@ final class Delegation {
     }
 
     CompletableFuture<Response> commit(
-            long start, List<Map.Entry<ByteString, Optional<ByteString>>> writes, Turns turns, long deadline) {
+            long start, List<Map.Entry<ByteString, Optional<ByteString>>> writes, long deadline) {
         Coordinate.Builder order = Coordinate.newBuilder();
         Coordinate.Commit.Builder commit = Coordinate.Commit.newBuilder();
         for (Map.Entry<ByteString, Optional<ByteString>> entry : writes) {
             Coordinate.Write.Builder write = Coordinate.Write.newBuilder().setKey(name(entry.getKey()));
             entry.getValue().ifPresent(write::setValue);
-            long ticket = turns.ticketFor(entry.getKey());
-            if (ticket != 0) {
-                write.setTurn(true);
-                order.setTicket(ticket);
-            }
             commit.addWrites(write);
         }
         long left = Math.max(0, deadline - engine.timers.now());

@@ -231,7 +231,7 @@ public final class EngineCoordinator implements Coordinator {
             answer.accept(refusal(Code.INVALID, "a key comes twice, or the primary is too long for so many writes"));
             return CompletableFuture.completedFuture(null);
         }
-        Commit commit = Commit.ofAnother(engine, start, writes, Turns.held(engine, order.getTicket(), turns), deadline);
+        Commit commit = Commit.shared(engine, start, writes, Turns.held(engine, order.getTicket(), turns), deadline);
         return commit.run()
                 .handle((timestamp, failure) ->
                         failure == null ? Response.newBuilder().setTimestamp(timestamp) : notCommitted(commit, failure))

@@ -38,8 +38,8 @@ public final class Txn {
     private @Nullable CompletableFuture<Long> start;
     private @Nullable CompletableFuture<Long> preview;
     private @Nullable Commit commit;
-    /** A node took its first read. */
-    private boolean delegated;
+    /** The keys of its first read, if a node took that. */
+    private List<ByteString> delegated = List.of();
 
     private boolean committing;
     private boolean closed;
@@ -126,8 +126,11 @@ public final class Txn {
                 }
                 values.add(found.hasValue() ? Optional.of(found.getValue()) : Optional.empty());
             }
-            delegated = values.size() == keys.size();
-            return delegated ? CompletableFuture.completedFuture(values) : get(keys, timestamp, deadline);
+            if (values.size() < keys.size()) {
+                return get(keys, timestamp, deadline);
+            }
+            delegated = keys;
+            return CompletableFuture.completedFuture(values);
         });
     }
 
@@ -206,8 +209,7 @@ public final class Txn {
 
     /** Gives the commit timestamp; with no writes, the start. Success closes it. */
     public CompletableFuture<Long> commit(Writes writes) {
-        boolean shared = engine.delegation.takesCommit(writes, delegated && contended.isEmpty());
-        return commit(writes, shared, shared ? Commit::handOver : Commit::run);
+        return commit(writes, commit -> commit.isShared() ? commit.handOver() : commit.run());
     }
 
     /** Whether its commit went to a node, and so may take effect however late until its outcome is known. */
@@ -221,11 +223,6 @@ public final class Txn {
     }
 
     CompletableFuture<Long> commit(Writes writes, Function<Commit, CompletableFuture<Long>> steps) {
-        return commit(writes, false, steps);
-    }
-
-    private CompletableFuture<Long> commit(
-            Writes writes, boolean shared, Function<Commit, CompletableFuture<Long>> steps) {
         if (closed || committing) {
             throw new IllegalStateException("the transaction has ended");
         }
@@ -237,16 +234,12 @@ public final class Txn {
                 .thenCompose(ready -> start(keys, deadline))
                 .thenCompose(timestamp -> writes.view().isEmpty()
                         ? CompletableFuture.completedFuture(timestamp)
-                        : write(timestamp, writes, deadline, shared, steps))
+                        : write(timestamp, writes, deadline, steps))
                 .whenComplete((timestamp, failure) -> ended(failure == null ? null : Engine.cause(failure)));
     }
 
     private CompletableFuture<Long> write(
-            long timestamp,
-            Writes writes,
-            long deadline,
-            boolean shared,
-            Function<Commit, CompletableFuture<Long>> steps) {
+            long timestamp, Writes writes, long deadline, Function<Commit, CompletableFuture<Long>> steps) {
         turns.keepOnly(writes);
         ByteString doomed = null;
         if (attempts != null && engine.options.turns()) {
@@ -259,7 +252,10 @@ public final class Txn {
         if (doomed != null) {
             return CompletableFuture.failedFuture(Commit.conflictOn(doomed));
         }
-        commit = Commit.of(engine, timestamp, writes, turns, deadline, shared);
+        var arranged = contended.isEmpty() ? Delegation.arrange(writes, delegated) : null;
+        commit = arranged == null
+                ? Commit.of(engine, timestamp, writes, turns, deadline)
+                : Commit.shared(engine, timestamp, arranged, turns, deadline);
         return steps.apply(commit);
     }
 
