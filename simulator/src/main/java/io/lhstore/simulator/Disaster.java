@@ -83,6 +83,13 @@ final class Disaster {
         rescuer.killAt(Long.MAX_VALUE);
         reconnection().run();
         world.run(5 * SECOND);
+        // A node's addresses to join are those of its start, and may all have been given up since.
+        for (Host host : cluster.running()) {
+            if (host.inspect().getTableVersion() == 0) {
+                host.crash();
+                host.start();
+            }
+        }
         // Some of the new nodes may have joined the side that was given up.
         while (cluster.hosts().stream().filter(this::holdsBuckets).count()
                 < Math.max(3, cluster.layout.parameters().getReplicas())) {

@@ -535,7 +535,8 @@ class RecoveryFaultsTest extends Script {
     void aTransactionThatLostALockCannotCommitAfterwards() {
         settings = settings.with(Setting.LOCK_EXPIRY_MILLIS, 600_000);
         startWith(8, BUCKETS);
-        String primary = keyIn(safeBucket(), BUCKETS, "p");
+        int safeBucket = safeBucket();
+        String primary = keyIn(safeBucket, BUCKETS, "p");
         survivor.crash();
         long start = timestamp();
         List.of(primary, keyIn(0, BUCKETS, "lost")).forEach(key -> send(prewrite(key, start, primary, "v")));
@@ -544,8 +545,17 @@ class RecoveryFaultsTest extends Script {
         trustAll();
         Rescuer rescuer = new Rescuer(cluster);
         Recovery.Plan plan = plan(rescuer);
+        Hold<PeerMessage> news = hold(
+                        PeerMessage.class,
+                        message -> message.getDirective().getTable().hasRecovery())
+                .to(leader(safeBucket).port());
         rescuer.begin(plan);
 
+        seconds(3);
+        assertThat(cluster.leader(0))
+                .as("it serves while the primary could still commit")
+                .isEmpty();
+        news.stopCatching();
         eventually("the bucket is rebuilt", () -> cluster.leader(0).isPresent());
         assertThat(send(commit(primary, start, timestamp())).getCode()).isEqualTo(Code.ROLLED_BACK);
         rescuer.await(plan);
