@@ -57,6 +57,11 @@ public final class KeyFilter {
         return complete && !full && !hasBits(key);
     }
 
+    /** Brings the key's word into the processor's cache. The result means nothing. */
+    public long touch(FlatKey key) {
+        return full ? 0 : words.getPlain(wordOf(key));
+    }
+
     public void buildSome() throws RocksDBException {
         if (cursor == null || full) {
             return;

@@ -204,6 +204,22 @@ public final class NewestCache implements AutoCloseable {
         }
     }
 
+    /** Brings the key's slots into the processor's cache. The result means nothing. */
+    public long touch(FlatKey key) {
+        return slots.get(JAVA_LONG, setOf(key));
+    }
+
+    /** The same for its entry, once the slots are there. */
+    public long touchEntry(FlatKey key) {
+        long slot = slotAt(slotOf(key));
+        if (!hasTag(slot, key) || offsetOf(slot) < tail) {
+            return 0;
+        }
+        MemorySegment chunk = chunkAt(offsetOf(slot));
+        long at = offsetOf(slot) & (chunkBytes - 1);
+        return chunk.get(JAVA_BYTE, at) ^ chunk.get(JAVA_BYTE, Math.min(at + SET_BYTES, chunkBytes - 1));
+    }
+
     private void put(long slot, FlatKey key, ByteBuffer value, long earned) {
         int bytes = Math.ceilDiv(HEADER_BYTES + key.bytes.length + value.limit(), UNIT) * UNIT;
         if (head == UNIT || bytes > (-head & (chunkBytes - 1))) {

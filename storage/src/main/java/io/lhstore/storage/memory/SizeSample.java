@@ -30,8 +30,16 @@ public final class SizeSample {
     /** A large value's key and address take about this share of its bytes in the tables, at most. */
     private static final int POINTER_SHARE = 16;
 
+    private static final class Entries extends Long2IntOpenHashMap {
+        private static final long serialVersionUID = 1;
+
+        long touch(long id) {
+            return key[(int) HashCommon.mix(id) & mask];
+        }
+    }
+
     /** From the high half of a position over half of the key's hash, to the size over the logarithm of its unit. */
-    private final Long2IntOpenHashMap entries = new Long2IntOpenHashMap();
+    private final Entries entries = new Entries();
 
     private int capacity = MIN_ENTRIES;
     private int logUnit;
@@ -74,6 +82,11 @@ public final class SizeSample {
         } else if (logUnit > 0 && total >> logUnit < capacity / 4) {
             logUnit--;
         }
+    }
+
+    /** For the thread that records. Brings the key's place into the processor's cache; the result means nothing. */
+    public long touch(FlatKey key) {
+        return entries.touch(idOf(key));
     }
 
     private static long idOf(FlatKey key) {

@@ -86,6 +86,18 @@ public final class Stage {
         return count + 2 > order.length || end + 2 * MAX_RECORD_BYTES > records.capacity();
     }
 
+    /** Brings the slots that {@link #add} will need into the processor's cache. The result means nothing. */
+    public long touch(FlatKey key) {
+        return byKey[(int) key.hash & (byKey.length - 1)] + byPosition[slotOf(key.position)];
+    }
+
+    /** The same for the key's last record, once its slot is there. */
+    public long touchLast(FlatKey key) {
+        long entry = byKey[(int) key.hash & (byKey.length - 1)];
+        int record = ((entry ^ key.hash) & HIGH_HALF) == 0 ? (int) entry : 0;
+        return records.get(record) ^ records.get(record + CACHE_LINE);
+    }
+
     public void add(FlatKey key, long stamp, ByteBuffer value) {
         int record = end;
         int stampAt = record + KEY + key.bytes.length;

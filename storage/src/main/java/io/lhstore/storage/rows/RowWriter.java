@@ -7,6 +7,7 @@ import io.lhstore.core.io.RowChange.RollbackMarker;
 import io.lhstore.core.io.RowChange.SaveCheckpoint;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.protocol.Range;
+import io.lhstore.storage.memory.LookAhead;
 import io.lhstore.storage.memory.SizeSample;
 import io.lhstore.storage.record.FlatKey;
 import io.lhstore.storage.record.Note;
@@ -53,6 +54,7 @@ public final class RowWriter {
     /** By a key's hash, a commit that no stored version of it exceeds. It spares nearly every write a lookup. */
     private final long[] commitBounds = new long[COMMIT_BOUNDS];
 
+    private final LookAhead ahead;
     private final AtomicLong drainedStamp = new AtomicLong();
     private final AtomicLong flushedStamp = new AtomicLong();
     private final long sequenceAtStart;
@@ -88,6 +90,13 @@ public final class RowWriter {
         this.reader = reader;
         this.clears = clears;
         this.sample = sample;
+        ahead = new LookAhead(List.of(
+                key -> commitBounds[boundOf(key)],
+                key -> staging.active().touch(key),
+                reader::touch,
+                sample::touch,
+                key -> staging.active().touchLast(key),
+                reader::touchEntry));
         ByteBuffer progress = State.PROGRESS.read(database);
         sequence = progress.hasRemaining() ? progress.getLong() : 0;
         stamp = progress.hasRemaining() ? progress.getLong() : 0;
@@ -122,8 +131,11 @@ public final class RowWriter {
         changed |= sequence > this.sequence;
         this.sequence = Math.max(this.sequence, sequence);
         for (int i = 0; i < changes.size(); i++) {
+            if (i % LookAhead.CHANGES == 0) {
+                ahead.prepare(changes.subList(i, Math.min(changes.size(), i + LookAhead.CHANGES)));
+            }
             switch (changes.get(i)) {
-                case Version version -> write(new FlatKey(version.key()), version, stored[i]);
+                case Version version -> write(ahead.nextKey(), version, stored[i]);
                 case RollbackMarker marker -> stage(new Note(marker.key(), marker.start(), Note.Kind.ROLLBACK));
                 case RowChange.CommitMarker marker -> stage(marker);
                 case Clear clear -> clear(clear.range());

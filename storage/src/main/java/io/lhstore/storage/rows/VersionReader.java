@@ -57,6 +57,16 @@ public final class VersionReader implements AutoCloseable {
         return newest(key, false);
     }
 
+    /** Brings what {@link #written} will need into the processor's cache. The result means nothing. */
+    public long touch(FlatKey key) {
+        return filter.touch(key) + cache.touch(key);
+    }
+
+    /** The same for what the loads of {@link #touch} lead to. */
+    long touchEntry(FlatKey key) {
+        return cache.touchEntry(key);
+    }
+
     /** To be called for each version that is staged. */
     void written(FlatKey key, ByteBuffer value) {
         // In this order, a reader that the filter misled holds a ticket that the cache refuses.
