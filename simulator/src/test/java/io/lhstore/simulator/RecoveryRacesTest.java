@@ -8,10 +8,12 @@ import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.RecoveryPlan.Stage;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Wires;
 import io.lhstore.simulator.world.World;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -108,6 +110,32 @@ class RecoveryRacesTest extends Script {
         rescuer.await(plan);
         seconds(5);
         assertThat(joiner.isUp()).isTrue();
+    }
+
+    /** A backup that is resumed, or a hold, reads one snapshot on both sides of the recovery. */
+    @Test
+    void aSnapshotThatHasShownACommitDoesNotShowItsRollback() {
+        String primary = keyIn(0, BUCKETS, "p");
+        String other = keyIn(1, BUCKETS, "other");
+        long start = timestamp();
+        List.of(primary, other).forEach(key -> send(prewrite(key, start, primary, "v")));
+        Hold<RaftMessage> entries =
+                hold(RaftMessage.class, message -> message.getGroup() == 0).to(survivor.port());
+        send(commit(primary, start, timestamp()));
+        long snapshot = timestamp();
+        assertThat(send(getAt(primary, snapshot)).getValue().toStringUtf8()).isEqualTo("v");
+        doomed.forEach(Host::destroy);
+        entries.stopCatching();
+        Rescuer rescuer = new Rescuer(cluster);
+        Recovery.Plan plan = plan(rescuer);
+        rescuer.begin(plan);
+        eventually("it is sealed", () -> cluster.layout.recovery().getStage() == Stage.SEALING);
+        CompletableFuture<Response> waiting = ask(leader(1), getAt(other, snapshot));
+
+        rescuer.await(plan);
+        assertThat(rescuer.casualties).extracting(Casualty::fate).containsExactly(Casualty.Fate.ROLLED_BACK);
+        assertThat(await(waiting).getCode()).isEqualTo(Response.Code.TOO_OLD);
+        assertThat(send(getAt(other, snapshot)).getCode()).isEqualTo(Response.Code.TOO_OLD);
     }
 
     private Recovery.Plan plan(Rescuer rescuer) {

@@ -11,6 +11,7 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Restorations;
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
@@ -276,6 +277,21 @@ class RestoreFaultsTest extends Script {
         reconnect.run();
         awaitRest();
         assertThat(await(ask(leader(0), getAt(a, timestamp()))).getDetail()).contains("lost its data");
+    }
+
+    @Test
+    void anOracleThatIsRebuiltDuringItResumesAboveItsTimestamp() {
+        controlNodes = 3;
+        start(3, 1);
+        ClusterJob job = loading(PLAN.toBuilder()
+                .setBackupTimestamp(timestamp() + Timestamps.ofMillis(3_600_000))
+                .build());
+        cluster.hosts().subList(0, 3).forEach(Host::destroy);
+        new Rescuer(cluster).recover();
+
+        send(load(job, a));
+        finish(job);
+        assertThat(value(a, timestamp())).isEqualTo("loaded");
     }
 
     private RestorePlan.Builder loseBucketZero() {

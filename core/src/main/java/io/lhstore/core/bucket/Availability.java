@@ -30,6 +30,10 @@ public final class Availability {
         return step;
     }
 
+    void raiseHorizon(long timestamp) {
+        horizon = Math.max(horizon, timestamp);
+    }
+
     void noteLoad() {
         if (!step.getLoaded()) {
             step = step.toBuilder().setLoaded(true).build();

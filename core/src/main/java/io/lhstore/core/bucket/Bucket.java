@@ -187,6 +187,7 @@ public final class Bucket implements Machine {
             case BucketCommand.Step step -> take(step.step());
             case BucketCommand.Rollback rollback -> rollBack(rollback);
             case BucketCommand.RaiseFence raise -> fence = Math.max(fence, raise.fence());
+            case BucketCommand.RaiseHorizon raise -> availability.raiseHorizon(raise.horizon());
             case BucketCommand.SetLeaseSpan lease -> leaseSpan = lease.span();
             case BucketCommand.Split _ -> split(replica);
             case BucketCommand.Observe observe -> pending.define(observe.observers());

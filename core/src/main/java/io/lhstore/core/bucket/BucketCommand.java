@@ -33,6 +33,8 @@ public sealed interface BucketCommand {
 
     record RaiseFence(long fence) implements BucketCommand {}
 
+    record RaiseHorizon(long horizon) implements BucketCommand {}
+
     record SetLeaseSpan(long span) implements BucketCommand {}
 
     record Split() implements BucketCommand {}
@@ -54,6 +56,7 @@ public sealed interface BucketCommand {
             case FILL -> new Fill(command.getCommit(), Messages.parse(Request.Load.parser(), command.getValue()));
             case STEP -> new Step(Messages.parseCopy(RestoreStep.parser(), command.getValue()));
             case FENCE -> new RaiseFence(command.getStart());
+            case HORIZON -> new RaiseHorizon(command.getStart());
             case LEASE -> new SetLeaseSpan(command.getStart());
             case SPLIT -> new Split();
             case OBSERVE -> new Observe(Messages.parseCopy(ObserverSet.parser(), command.getValue()));
@@ -89,6 +92,8 @@ public sealed interface BucketCommand {
             case Step(RestoreStep step) ->
                 of(Kind.STEP).setValue(step.toByteString()).build();
             case RaiseFence(long fence) -> of(Kind.FENCE).setStart(fence).build();
+            case RaiseHorizon(long horizon) ->
+                of(Kind.HORIZON).setStart(horizon).build();
             case SetLeaseSpan(long span) -> of(Kind.LEASE).setStart(span).build();
             case Split() -> of(Kind.SPLIT).build();
             case Observe(ObserverSet observers) ->

@@ -8,6 +8,7 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Messages;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Commands;
 import io.lhstore.protocol.wire.LogEntry;
@@ -54,6 +55,9 @@ public final class HighWater {
         long highest = Math.max(Math.max(mark, context.layout.fence()), Timestamps.ofMillis(context.clock.wall()));
         for (NamedHold hold : context.layout.holds()) {
             highest = Math.max(highest, hold.getTimestamp());
+        }
+        for (ClusterJob job : context.layout.jobs()) {
+            highest = Math.max(highest, job.getRestore().getTimestamp());
         }
         for (Replica replica : replicas.all()) {
             highest = Math.max(highest, stored(replica));

@@ -67,6 +67,11 @@ final class OldLocks {
                         .anyMatch(lock -> lock.getStart() < blockedFrom.getOrDefault(lock.getKey(), timestamp))) {
             return false;
         }
+        // An earlier snapshot may have shown the lost commit of a transaction that is now to be rolled back.
+        if (!left.isEmpty() && bucket.availability().horizon() < timestamp) {
+            service.raiseHorizon(timestamp);
+            return false;
+        }
         for (Command lock : left) {
             findings.add(StrandedTransaction.newBuilder()
                     .setStart(lock.getStart())

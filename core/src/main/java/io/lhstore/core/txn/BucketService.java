@@ -151,6 +151,12 @@ public final class BucketService implements Service {
         cells.proposals.hurry();
     }
 
+    /** For a recovery: no earlier snapshot is answered here any more. */
+    public void raiseHorizon(long timestamp) {
+        cells.proposals.add(new BucketCommand.RaiseHorizon(timestamp), null);
+        cells.proposals.hurry();
+    }
+
     /** For a recovery, which vouches for the outcome: a commit timestamp, or 0 for a rollback. */
     public void settle(Command lock, long commit) {
         Cell cell = cells.find(lock.getKey());

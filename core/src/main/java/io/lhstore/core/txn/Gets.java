@@ -133,7 +133,7 @@ final class Gets {
         }
 
         private void reply(Response.Builder response) {
-            if (!SafePoint.refuses(call, context.safePoint(), context)) {
+            if (!SafePoint.refuses(call, cells.oldest(), context)) {
                 call.reply(response);
             }
         }

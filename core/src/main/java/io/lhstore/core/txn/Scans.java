@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 
 /** Reads one page of a listing or a scan. It waits until the rows alone show the snapshot, and so merges nothing. */
@@ -54,7 +55,7 @@ public final class Scans {
         int bytes = context.settings.getInt(Setting.BATCH_BYTES);
         context.rows.inBulk(
                 (Rows rows) -> page(rows, call.request(), range, bytes, Set.of()),
-                guard.apply(answer(call, applied, context)));
+                guard.apply(answer(call, applied, context::safePoint, context)));
     }
 
     void serve(Call call) {
@@ -129,7 +130,7 @@ public final class Scans {
                 ? context.settings.getInt(Setting.BATCH_BYTES)
                 : queue.pageBytes();
         Function<Rows, Response.Builder> read = rows -> page(rows, call.request(), range, bytes, undecided);
-        Consumer<Response.Builder> done = tenure.whileLasting(answer(call, tenure.applied(), context));
+        Consumer<Response.Builder> done = tenure.whileLasting(answer(call, tenure.applied(), cells::oldest, context));
         if (listing) {
             context.rows.read(read, page -> page.build().getSerializedSize(), done);
         } else {
@@ -137,9 +138,9 @@ public final class Scans {
         }
     }
 
-    private static Consumer<Response.Builder> answer(Call call, long applied, Context context) {
+    private static Consumer<Response.Builder> answer(Call call, long applied, LongSupplier oldest, Context context) {
         return page -> {
-            if (!SafePoint.refuses(call, context.safePoint(), context)) {
+            if (!SafePoint.refuses(call, oldest.getAsLong(), context)) {
                 call.reply(page.setAppliedIndex(applied));
             }
         };
