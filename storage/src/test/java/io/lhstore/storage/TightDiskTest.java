@@ -9,6 +9,8 @@ import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.storage.os.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -57,11 +59,29 @@ class TightDiskTest {
         rows.close();
     }
 
+    /** A table that is renamed for deletion during the count still takes its room. */
     private long used() {
         try {
-            return Disk.bytesIn(path.resolve("rows"));
+            long bytes = 0;
+            for (Path file : Disk.list(path.resolve("rows"))) {
+                bytes += Files.size(file);
+            }
+            return bytes;
+        } catch (NoSuchFileException e) {
+            return used();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Nothing can hold back a compaction that began while there was room. */
+    private long usedOnceQuiet() throws InterruptedException {
+        for (long last = -1; ; Thread.sleep(1000)) {
+            long now = used();
+            if (now == last) {
+                return now;
+            }
+            last = now;
         }
     }
 
@@ -130,7 +150,7 @@ class TightDiskTest {
         rows.flush();
         collectUntil(() -> used() - rows.metrics().get("rows_table_file_bytes") < MIB
                 && rows.metrics().get("rows_compaction_pending_bytes") == 0);
-        long before = used();
+        long before = usedOnceQuiet();
         capacity = before + 22 * MIB;
 
         for (int from = count / 8; from < count; from += count / 8) {

@@ -185,7 +185,7 @@ public final class Database {
     }
 
     /** It has a thread of its own, since every other may be waiting for a compaction that this would let go on. */
-    private void pace() {
+    private synchronized void pace() {
         try {
             long free = disk.freeBytes();
             tuning.limitCompactionsTo(free);
