@@ -516,3 +516,7 @@ Every changed or deleted line of an older test was read. All were outdated, and 
 | `ObserverCheck` | The old rule forbade a run that the manual allows. The new one is looser for writes, and trusts the order in which the bucket applied them. It keeps the promised bounds, and three planted bugs are still caught, two of them by it. |
 | `DataFolderTest`, `LogFuzzTest` | Looser by design: a flipped bit may now end in a refusal that keeps the data. A wrong read still fails them. |
 | `RaftSimulation` | It excuses a standstill once a majority was emptied, which it never tried before. |
+
+# The check of recovery, restore and backup
+
+It was of 0.3.0, and has [a page of its own](independent-check/recovery/README.md), with its tools. It found seven faults, of which three gave wrong answers. All are fixed.
