@@ -174,6 +174,7 @@ public final class Simulation {
         world.await(PATIENCE, workload::unfinished);
         serveAgain(new Rescuer(cluster));
         world.run(SECOND);
+        awaitRest();
         losses.check();
         cluster.hosts().forEach(Host::retire);
     }
