@@ -16,7 +16,7 @@ public interface Coordinator {
     record Room(long keys, long bytes) {}
 
     interface Factory {
-        /** @param node takes its requests, as it would any client's */
+        /** The {@code node} takes its requests, as it would any client's. */
         Coordinator open(long seed, Room room, Consumer<Request> node);
     }
 
