@@ -26,7 +26,9 @@ does once its latency is near the real one: `--nodes 12 --rate 330 --spread 3 --
 | 3 | 296 | 111, 2,023 | 0 | 73% |
 | 4 | 246 | 183, 4,293 | 1,883, all in one generator of four | 62% |
 
-That is the real picture: one generator starves while the nodes get idler. SAMESHAPE
+That is the real picture: one generator starves while the nodes get idler. Without the window, the same shape committed all of its load for five
+rounds, with the worst generator's p99 at most 1.6 times the median's, and no node asked for a delay at the end of a round. That run is of later code, which also
+keeps frames in order, so that its p50 is 175 ms.
 
 A simulated transaction costs 1 to 2 ms of real time, spread thinly over the model's rows and checks. So floods are run with `--speed 0.3`.
 
@@ -50,7 +52,7 @@ Both use that signal to set a time *D*, which grows at a rate in proportion to t
 Credits, as in Breakwater, were not built. At full size a client reads from a given node once in three seconds, so a window can't be smaller
 than what it already uses. A delay works the same for two clients and for 2,000, and the node keeps no state for them.
 
-Four simulated nodes, 300 stores, 640 a second offered to each node, which can do about 330. Commits a second and node, in rounds of 3 s, one
+Four simulated nodes, 300 stores, 640 a second offered to each node. The best that one has held is about 330. Commits a second and node, in rounds of 3 s, one
 seed each:
 
 | | rounds | mean |
@@ -60,14 +62,31 @@ seed each:
 | Wait, first version | 214, 243, 306, 294, 196, 120 | 229 |
 | Wait, with damping | 248, 241, 267, 163, 142, 239, 130 | 204 |
 | Wait, with fewer pings | 287, 273, 409, 270, 304, 194, 256, 155 | 269 |
-| **Wait, with both** | 305, 272, 432, 328, 301, 286, 390, 357 | **334** |
+| Wait, with both | 305, 272, 432, 328, 301, 286, 390, 357 | 334 |
 | The same, with half the gain and a target of 15 ms | 309, 270, 434, 303, 332, 311, 384, 321 | 333 |
+| **As built**: both, and growth capped at 1 and not 2. Later code, frames in order | 287, 251, 468, 341, 224, 286, 298, 213 | **296** |
 
 Refusing is worse than nothing. A refusal costs two frames, which is most of what a read costs, and it is repeated. So the queue stays, *D*
 grows, and more are refused. With two real stores, whose requests share frames, it did no harm: 95 to 109% of the peak, against 99 to 126% for
 waiting (three runs each of 15 s). A longer back-off would mend it, but the wait would then hold a snapshot, which makes conflicts.
 
-REAL
+## On real processes: the target is missed with 2,000 stores
+
+`bin/lab overload --pages 50000 --warm-up 25 --memory 2GiB`, three nodes, a minute at twice the closed-loop peak, three runs, every answer checked and none wrong.
+The two columns ran side by side on separate cores of one machine.
+
+| | 2 stores, nodes on 5 cores | 2,000 stores, nodes on 9 cores | wanted |
+|---|---|---|---|
+| Peak | 12,600 to 13,500 | 15,600 to 16,200 | |
+| Committed, of the peak | 89, 104, 96% | **64, 69, 70%** | 90% |
+| Failed transactions | 4,600 to 6,600 | 16,000 to 20,000 | |
+| Buckets a replica short afterwards | none | none | none |
+| The stores' rate afterwards, of new ones' | 110, 101, 103% | 84, 86, 98% | |
+
+The runs with the delay off did not finish in the time that we gave them, so there is no control. With 2,000 stores the nodes also refused 90,000 to 560,000
+requests, so much work got past the delay. We have not traced it. There are two suspects. The queue in the socket threads is not measured. And the hottest
+scores take 30 commits a second and more, which a row can't do at a loaded cluster's latency: their transactions pile up waiting for turns, as reruns that no delay holds, and
+ask again every second until their deadline. That would also explain the failures with two stores.
 
 ## What we got wrong
 
@@ -76,6 +95,8 @@ REAL
 - **We blamed the control law for the swings**, and tried damping and half the gain, which made them no better. The cause was the clients' pings: a node
   that owes an answer is pinged every 150 ms, so once turns were that long, 300 stores cost it half of its time, and it stayed there. A node that
   asks for a delay is now given as much longer to answer, up to a second. Only then did damping pay. The price is that its death is noticed that much later.
+- **Letting the delay grow by two seconds a second.** It went on growing while work that was already admitted drained, to 6 s where 1.4 was right, and the
+  node then idled for over two seconds. `HoldingBackTest` found it: 70% of the peak. It passes with a cap of 1.
 - **The first peak with 2,000 real stores was taken on cold code**, 1,000 to 2,000 a second on four cores, so that twice as much was easily committed.
 
 ## The other regulators
