@@ -519,4 +519,4 @@ Every changed or deleted line of an older test was read. All were outdated, and 
 
 # The check of recovery, restore and backup
 
-It was of 0.3.0, and has [a page of its own](independent-check/recovery/README.md), with its tools. It found seven faults, of which three gave wrong answers. All are fixed.
+It was of 0.3.0, and has [a page of its own](independent-check/recovery/README.md), with its tools. It found eight faults, of which four could give wrong answers. All are fixed.

@@ -5,7 +5,7 @@ calls on real processes. It then wrote the fixes, so those have had no second re
 
 ## What was found
 
-All seven were found by reading, and the record showed none of them. The first six were reproduced before they were fixed.
+All eight were found by reading, and the record showed none of them. The first six were reproduced before they were fixed.
 
 | fault | fix | test |
 |---|---|---|
@@ -16,6 +16,7 @@ All seven were found by reading, and the record showed none of them. The first s
 | **A restored cluster refused every snapshot.** An oracle that was rebuilt before the first load resumed below the restore's timestamp. | The gauge reads the table's jobs. | the same |
 | **A recovery stood still for good** if a lock with a known outcome waited behind a stranded one on the same key. | Such a lock waits for the next stage. | `RecoveryRacesTest` |
 | `recover` could exit 0 with a range unfilled, since a bucket with no leader passed for one that has its data. | It waits for every bucket's leader. | `RecoverCommandTest` |
+| `--resume` would finish a backup that the other side of a recovered cluster had begun, and call the mixture whole. | The plan names its generation. | the same |
 
 For the torn snapshot, two other fixes were ruled out by reading. A refusal in the backup would leave holds torn. A horizon that is raised
 with the rollback comes too late, since an ordinary resolver may learn of that from the primary first.

@@ -9,6 +9,7 @@ import io.lhstore.client.UnavailableException;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.RecoveryPlans;
 import io.lhstore.protocol.Restorations;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Errand;
@@ -67,6 +68,7 @@ final class BackupJob {
                 Plan plan = new Plan(
                         job.getId(),
                         layout.parameters().getCluster(),
+                        RecoveryPlans.id(layout.recovery()),
                         snapshot.timestamp(),
                         layout.buckets(),
                         observers(store.admin().copying().layout()));
@@ -94,6 +96,10 @@ final class BackupJob {
             held = true;
             finish(plan, Contents.read(archive));
             return;
+        }
+        if (plan.generation() != RecoveryPlans.id(layout.recovery())) {
+            // Its files may be from nodes that were given up, or from the other side of a cluster recovered twice.
+            throw notEmpty("a backup was begun there before a recovery, and is too old to finish");
         }
         try (Snapshot snapshot = store.snapshotAt(plan.timestamp())) {
             finish(plan, copy(plan, snapshot, files));

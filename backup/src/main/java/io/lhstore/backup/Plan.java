@@ -1,5 +1,6 @@
 package io.lhstore.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
 import java.util.List;
@@ -8,9 +9,16 @@ import java.util.List;
  * The file with which a backup claims its place.
  *
  * @param job the id of the errand that began it, and so of the backup
+ * @param generation the id of the cluster's last recovery. It is left out if there was none, so that 0.2.0 can take over
  * @param buckets the parts are the buckets of a file of that size, whatever splits later
  */
-record Plan(long job, long cluster, long timestamp, int buckets, List<Contents.Observer> observers) {
+record Plan(
+        long job,
+        long cluster,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long generation,
+        long timestamp,
+        int buckets,
+        List<Contents.Observer> observers) {
     static final String FILE = "plan.json";
 
     static Plan read(Archive archive) throws IOException {

@@ -89,15 +89,19 @@ class RecoverCommandTest {
     }
 
     @Test
-    void nodesThatWereGivenUpCannotComeBack() {
+    void nodesThatWereGivenUpCannotComeBack() throws IOException {
         start(3);
         assertThat(cli.run("verify").ok()).contains("200 keys");
+        cli.run("backup", "begun").ok();
+        Files.delete(folder.resolve("begun/SHA256SUMS"));
+        assertThat(folder.resolve("begun/plan.json")).content().doesNotContain("generation");
         cluster.kill(1);
         cluster.kill(2);
 
         assertThat(cli.run("recover", "--lost", "1,2", "--accept-loss").ok())
                 .contains("node 1 is given up", "node 2 is given up");
         cli.run("put", "key1", "new").ok();
+        cli.run("backup", "begun", "--resume").fails(2, "before a recovery");
         try {
             cluster.start(1);
         } catch (IllegalStateException e) {
