@@ -235,11 +235,21 @@ final class LossCheck {
                 Optional.ofNullable(due == null ? null : due.getValue().value()))) {
             return;
         }
-        boolean ofLostWrite = transactions.headMap(read.snapshot).values().stream()
-                .anyMatch(writer -> (writer.commit != 0 || writer.handedOver)
+        List<Transaction> lostWriters = transactions.headMap(read.snapshot).values().stream()
+                .filter(writer -> writer.commit != 0
                         && !writer.aborted
                         && read.value.equals(writer.writes.get(read.key))
-                        && !isKept(writer, read.key));
+                        && !isKept(writer, read.key))
+                .toList();
+        boolean ofLostWrite = !lostWriters.isEmpty();
+        // A leader serves a secondary's value before its commit is in any log, so that may leave no proof.
+        if (plans.values().stream()
+                .filter(plan -> !Lineages.after(plan.getLineage(), read.generation).isEmpty())
+                .flatMap(plan -> plan.getTransactionsList().stream())
+                .anyMatch(listed -> listed.getCommit() == 0
+                        && lostWriters.contains(transactions.get(listed.getStart())))) {
+            return;
+        }
         // Until their first contact, nodes that were given up go on with timestamps of their own.
         Violation.unless(
                 isLost(

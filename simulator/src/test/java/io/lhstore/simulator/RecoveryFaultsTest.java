@@ -618,6 +618,30 @@ class RecoveryFaultsTest extends Script {
                 .hasMessageContaining("has yet to get the newest table");
     }
 
+    @Test
+    void aBucketThatHasSplitSinceThePlanIsNotRebuiltWhole() {
+        startWith(3, 1);
+        String key = keyIn(1, 2, "k");
+        put(key, "kept");
+        seconds(1);
+        Rescuer rescuer = new Rescuer(cluster);
+        doomed.forEach(Host::crash);
+        Recovery.Plan stale = plan(rescuer);
+        doomed.forEach(Host::start);
+        awaitRest();
+        survivor.crash();
+        growTo(2);
+        doomed.forEach(Host::destroy);
+        survivor.start();
+        cluster.add(Member.Role.ANY);
+        cluster.add(Member.Role.ANY);
+
+        rescuer.begin(stale);
+        assertThatThrownBy(() -> rescuer.await(stale)).hasMessageContaining("stands still");
+        assertThat(recover().rebuilt).allMatch(loss -> loss.survivor() == id(survivor));
+        assertThat(get(key)).isEqualTo("kept");
+    }
+
     private void startWithTheLeaderSurviving() {
         start(8, BUCKETS);
         survivor = leader(0);

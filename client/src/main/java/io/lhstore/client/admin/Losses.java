@@ -120,6 +120,7 @@ final class Losses {
     private boolean isSame(LostGroup planned, LostGroup now) {
         Copy survivor = survivors.get(now.getGroup());
         return planned.getSurvivor() == now.getSurvivor()
+                && planned.getLevel() >= now.getLevel()
                 && nodes.containsKey(planned.getHost())
                 && Generations.of(planned.getIndex()) == Generations.of(now.getIndex())
                 && (survivor == null || survivor.replica.getLastIndex() >= planned.getIndex());

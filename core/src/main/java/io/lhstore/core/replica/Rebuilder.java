@@ -58,7 +58,9 @@ public final class Rebuilder {
         Replica replica = replicas.encounter(lost.getGroup());
         int leader = replica.raft().leaderId();
         return (leader == 0 || (leader == context.self() && replica.service() == null))
-                && !Generations.isReplaced(lost.getIndex(), replica.raft().lastIndex())
+                && replica.raft().lastIndex() < first
+                && (replica.machine() == null
+                        || !Generations.isReplaced(lost.getIndex(), replica.raft().lastIndex()))
                 && !replicas.mover.isReplaced(lost.getGroup(), lost.getIndex());
     }
 
@@ -75,9 +77,12 @@ public final class Rebuilder {
 
     private boolean isAsShown(LostGroup lost, Map<Integer, LostGroup> earlier) {
         Replica replica = replicas.encounter(lost.getGroup());
-        if (lost.getSurvivor() == 0) {
+        Placement placement = context.layout.placement(lost.getGroup());
+        if (placement != null && placement.getLevel() > lost.getLevel()) {
+            // It has split since, and would be rebuilt with a range that is another bucket's.
+            return false;
+        } else if (lost.getSurvivor() == 0) {
             // Only a group that is alive changes its voters.
-            Placement placement = context.layout.placement(lost.getGroup());
             return placement == null || placement.getConfigIndex() <= lost.getIndex();
         } else if (replica.machine() == null) {
             // Its rows are still its parent's.
