@@ -72,7 +72,12 @@ One seed in ten now has a `Disaster` under load and all other faults. `LossCheck
   copy looked replaced. An answer that is older than the bucket's placement now makes no plan, and a plan that takes over keeps the hosts.
 - **The newest table was only on a node that the control group's host had never heard of.** Nodes only pulled tables from members that they knew.
   One that has no control group now also asks whoever reports a newer one.
+- **A bucket split between the plan and its rebuilding**, on nodes that were cut off only from the operator. It was rebuilt with its child's range.
+  Its host now waits for a new plan.
 - **A circle of waits.** The recovery waited for a bucket, which waited for `node trust`, which was refused because that node was waiting to be
   refilled by the recovery. Trust now covers the groups that an emptied disk has got back.
+
+An independent reading found six more, which no seed had reached. `RecoveryRacesTest` has them. The worst was a deposed leader that searched
+its stale rows for proof, and so tore a transaction.
 
 Two of our scripted tests at first passed with their bugs planted. The client had refused the old snapshot by itself, so no node was asked.

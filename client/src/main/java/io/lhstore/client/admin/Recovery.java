@@ -116,12 +116,16 @@ public final class Recovery {
 
     /** The nodes that are silent or have lost copies, and those that an unfinished recovery names. */
     public List<Integer> suspects() {
-        View view = link.look(Cluster.BRIEF);
+        View view = link.look(Cluster.FULL);
+        // A node does not call itself refilling for a group that its table has yet to list.
+        List<Integer> emptied = new Losses(view, List.of())
+                .all().stream().flatMap(loss -> loss.getEmptiedList().stream()).toList();
         RecoveryPlan last = view.layout().recovery();
         return view.layout().members().stream()
                 .filter(member ->
                         (RecoveryPlans.isRunning(last) && last.getLostList().contains(member.getId()))
-                                || (member.getState() != Member.State.REMOVED && isSuspect(view, member.getId())))
+                                || emptied.contains(member.getId())
+                        || (member.getState() != Member.State.REMOVED && isSuspect(view, member.getId())))
                 .map(Member::getId)
                 .toList();
     }
