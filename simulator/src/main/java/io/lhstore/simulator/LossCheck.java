@@ -244,10 +244,11 @@ final class LossCheck {
         boolean ofLostWrite = !lostWriters.isEmpty();
         // A leader serves a secondary's value before its commit is in any log, so that may leave no proof.
         if (plans.values().stream()
-                .filter(plan -> !Lineages.after(plan.getLineage(), read.generation).isEmpty())
+                .filter(plan ->
+                        !Lineages.after(plan.getLineage(), read.generation).isEmpty())
                 .flatMap(plan -> plan.getTransactionsList().stream())
-                .anyMatch(listed -> listed.getCommit() == 0
-                        && lostWriters.contains(transactions.get(listed.getStart())))) {
+                .anyMatch(listed ->
+                        listed.getCommit() == 0 && lostWriters.contains(transactions.get(listed.getStart())))) {
             return;
         }
         // Until their first contact, nodes that were given up go on with timestamps of their own.

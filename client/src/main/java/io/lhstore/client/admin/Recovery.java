@@ -125,7 +125,7 @@ public final class Recovery {
                 .filter(member ->
                         (RecoveryPlans.isRunning(last) && last.getLostList().contains(member.getId()))
                                 || emptied.contains(member.getId())
-                        || (member.getState() != Member.State.REMOVED && isSuspect(view, member.getId())))
+                                || (member.getState() != Member.State.REMOVED && isSuspect(view, member.getId())))
                 .map(Member::getId)
                 .toList();
     }

@@ -60,7 +60,8 @@ public final class Rebuilder {
         return (leader == 0 || (leader == context.self() && replica.service() == null))
                 && replica.raft().lastIndex() < first
                 && (replica.machine() == null
-                        || !Generations.isReplaced(lost.getIndex(), replica.raft().lastIndex()))
+                        || !Generations.isReplaced(
+                                lost.getIndex(), replica.raft().lastIndex()))
                 && !replicas.mover.isReplaced(lost.getGroup(), lost.getIndex());
     }
 
