@@ -1,0 +1,295 @@
+"""The logic of snapshots and transactions, under both the asyncio calls and the blocking ones."""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator, Iterable
+from typing import Any, TypeVar
+
+from lhstore._cluster import Cluster, RecoveredError, back_off, failure
+from lhstore._encoding import Key, Name, decode, encode, pack, unpack
+from lhstore._errors import ConflictError, TooOldError
+from lhstore._schema import OK, Message, Request
+from lhstore._turns import Turns
+from lhstore._writes import Writes
+
+K = TypeVar("K", bound=tuple[Name, Name])
+
+_READ_KEYS = 1024
+_PARALLEL_READS = 8
+#: With turns, so many failures on keys that it had already met are bad luck. More call for backing off too.
+_FREE_FAILURES = 2
+
+
+class Attempt:
+    """A snapshot, or one attempt at a transaction. It takes its start with its first read, and holds it until it closes."""
+
+    def __init__(
+        self, cluster: Cluster, admission: asyncio.Semaphore, turns: Turns | None = None, at: int | None = None
+    ) -> None:
+        self.commit_timestamp: int | None = None
+        #: It met a conflict or outlived its snapshot, so it did not and will not commit.
+        self.beaten = False
+        #: The next attempt will hold a turn that this one lacked.
+        self.new_turn = False
+        self._cluster = cluster
+        self._admission = admission
+        self._turns = turns
+        self._at = at
+        self._writes = Writes()
+        self._start = 0
+        self._generation = 0
+        self._starting = asyncio.Lock()
+        self._contended: set[Key] = set()
+        self._ended = False
+
+    async def start(self) -> int:
+        if not self._start:
+            await self._read([])
+        return self._start
+
+    async def get(self, row: Name, column: Name) -> bytes | None:
+        key = encode(row), encode(column)
+        if key in self._open_writes().values:
+            return self._writes.values[key]
+        return self._value(key, (await self._read([key]))[0])
+
+    async def get_all(self, names: Iterable[K]) -> dict[K, bytes]:
+        keys = {name: _key(name) for name in names}
+        own = self._open_writes().values
+        values = {key: own[key] for key in keys.values() if key in own}
+        missing = [key for key in dict.fromkeys(keys.values()) if key not in values]
+        batches = [missing[i : i + _READ_KEYS] for i in range(0, len(missing), _READ_KEYS)]
+        while batches:
+            window, batches = batches[:_PARALLEL_READS], batches[_PARALLEL_READS:]
+            reads = [self._read(batch) for batch in window]
+            answers = await asyncio.gather(*reads) if len(reads) > 1 else [await reads[0]]
+            for batch, answer in zip(window, answers, strict=True):
+                omitted = []
+                for key, found in zip(batch, answer, strict=True):
+                    if found.omitted:
+                        omitted.append(key)
+                    else:
+                        values[key] = self._value(key, found)
+                # As many as have just fitted will probably fit again. One alone always does.
+                fitted = len(batch) - len(omitted)
+                size = max(1, min(fitted, len(omitted) // 2))
+                batches += [omitted[i : i + size] for i in range(0, len(omitted), size)]
+        return {name: value for name, key in keys.items() if (value := values[key]) is not None}
+
+    def list_pages(self, row: Name, prefix: Name) -> AsyncIterator[list[tuple[Any, bytes]]]:
+        """The columns have the type of `row`."""
+        name = decode if isinstance(row, str) else bytes
+        row, prefix = encode(row), encode(prefix)
+        own = {c: v for (r, c), v in self._open_writes().values.items() if r == row and c.startswith(prefix)}
+        ahead = sorted(own, reverse=True)
+
+        async def pages() -> AsyncIterator[list[tuple[Any, bytes]]]:
+            async for items in self._pages({"row": row, "column_prefix": prefix}):
+                page: dict[bytes, bytes | None] = {item.column: unpack(item.value) for item in items}
+                while ahead and items and ahead[-1] <= items[-1].column:
+                    column = ahead.pop()
+                    page[column] = own[column]
+                yield [(name(column), value) for column, value in sorted(page.items()) if value is not None]
+            yield [(name(column), value) for column in reversed(ahead) if (value := own[column]) is not None]
+
+        return pages()
+
+    def scan_pages(self, row_prefix: Name, column_prefix: Name) -> AsyncIterator[list[tuple[Any, Any, bytes]]]:
+        """The rows and columns are bytes if either prefix is."""
+        name = decode if isinstance(row_prefix, str) and isinstance(column_prefix, str) else bytes
+        rows, columns = encode(row_prefix), encode(column_prefix)
+        own = {
+            k: v for k, v in self._open_writes().values.items() if k[0].startswith(rows) and k[1].startswith(columns)
+        }
+
+        async def pages() -> AsyncIterator[list[tuple[Any, Any, bytes]]]:
+            async for items in self._pages({"row_prefix": rows, "column_prefix": columns}):
+                yield [(name(i.row), name(i.column), unpack(i.value)) for i in items if (i.row, i.column) not in own]
+            yield [(name(row), name(column), value) for (row, column), value in own.items() if value is not None]
+
+        return pages()
+
+    def put(self, row: Name, column: Name, value: bytes | bytearray | memoryview) -> None:
+        self._open_writes().put((encode(row), encode(column)), value)
+
+    def delete(self, row: Name, column: Name) -> None:
+        self._open_writes().set((encode(row), encode(column)), None)
+
+    async def commit(self) -> int:
+        """Gives the commit timestamp, or with no writes the start."""
+        if self._turns:
+            raise RuntimeError("transact commits by itself, when the function returns")
+        return await self._commit()
+
+    async def _commit(self) -> int:
+        self._open_writes()
+        try:
+            start = self._start or await self.start()
+            self._open_writes()
+            self._ended = True
+            self.beaten = False
+            self.commit_timestamp = await self._send_writes() if self._writes.values else start
+            return self.commit_timestamp
+        except (ConflictError, TooOldError):
+            self.beaten = True
+            raise
+        finally:
+            self.close()
+
+    async def finish(self) -> None:
+        """After a transaction's function, which need not have used it."""
+        if self._ended or self._start or self._writes.values:
+            await self._commit()
+        self.close()
+
+    def close(self) -> None:
+        self._ended = True
+        self._cluster.open_snapshots.pop(id(self), None)
+        if self._turns:
+            self._turns.release(self._turns.held)
+
+    async def _send_writes(self) -> int:
+        values, turns = self._writes.values, self._turns
+        request = Request(timestamp=self._start)
+        order = request.coordinate
+        held: set[Key] = set()
+        if turns and (turns.wanted or self._contended):
+            turns.wanted &= values.keys()
+            turns.release(turns.held - turns.wanted)
+            doomed = [key for key in self._contended if key in values and turns.want(key, self._start)]
+            if doomed:
+                self.new_turn = True
+                raise ConflictError(f"others are queueing to write {doomed[0]}")
+            held, turns.held = turns.held, set()
+            order.ticket = turns.ticket
+        keys = self._writes.primary_first(held, self._start)
+        add = order.commit.writes.add
+        for key in keys:
+            write = add()
+            name = write.key
+            name.row, name.column = key
+            if (value := values.get(key)) is not None:
+                write.value = pack(value)
+            if key in held:
+                write.turn = True
+        response = await self._cluster.commit(request, self._generation, keys[0])
+        if response.code == OK:
+            return int(response.timestamp)
+        if turns and response.coordinated.HasField("refused"):
+            self.new_turn = turns.want(keys[response.coordinated.refused], self._start)
+        raise failure(response)
+
+    def _open_writes(self) -> Writes:
+        if self._ended:
+            raise RuntimeError("the snapshot or transaction has ended")
+        return self._writes
+
+    def _value(self, key: Key, found: Message) -> bytes | None:
+        if found.contended:
+            self._contended.add(key)
+        # A stored value is never empty.
+        return unpack(stored) if (stored := found.value) else None
+
+    async def _read(self, keys: list[Key]) -> Message:
+        request = Request()
+        read = request.coordinate.read
+        read.SetInParent()
+        for row, column in keys:
+            read.keys.add(row=row, column=column)
+        if not self._start:
+            async with self._starting:
+                if not self._start and self._at is not None:
+                    await self._start_at(self._at)
+                elif not self._start:
+                    return (await self._read_first(request)).coordinated.found
+        return (await self._ask(request)).coordinated.found
+
+    async def _start_at(self, timestamp: int) -> None:
+        newest = (await self._ask_for_start(Request(coordinate={"read": {}}))).timestamp
+        if not 0 < timestamp <= newest:
+            raise ValueError(f"{timestamp} is no timestamp, or is in the future: the newest is {newest}")
+        self._hold(timestamp)
+
+    def _hold(self, start: int) -> None:
+        self._open_writes()
+        self._start = self._cluster.open_snapshots[id(self)] = start
+
+    async def _read_first(self, request: Message) -> Message:
+        self._open_writes()
+        turns = self._turns
+        if turns and turns.wanted:
+            request.coordinate.ticket = turns.ticket
+            for row, column in turns.wanted:
+                request.coordinate.read.turns.add(row=row, column=column)
+            turns.held = set(turns.wanted)
+            response = await self._ask_for_start(request)
+        else:
+            async with self._admission:
+                response = await self._ask_for_start(request)
+        self._hold(response.timestamp)
+        return response
+
+    async def _ask_for_start(self, request: Message) -> Message:
+        while True:
+            self._generation = self._cluster.generation
+            try:
+                return await self._ask(request)
+            except RecoveredError:
+                self.beaten = False
+
+    async def _pages(self, page: dict[str, bytes]) -> AsyncIterator[Message]:
+        await self.start()
+        request = Request(coordinate={"page": page})
+        while True:
+            response = await self._ask(request)
+            yield response.coordinated.items
+            if not response.resume:
+                return
+            request.coordinate.page.resume = response.resume
+
+    async def _ask(self, request: Message) -> Message:
+        self._open_writes()
+        request.timestamp = self._start
+        try:
+            response = await self._cluster.call(request, self._generation)
+            if response.code != OK:
+                raise failure(response)
+        except TooOldError:
+            self.beaten = True
+            raise
+        return response
+
+
+class Attempts:
+    """Decides whether a transaction runs again, and when."""
+
+    def __init__(self, cluster: Cluster, admission: asyncio.Semaphore) -> None:
+        self._cluster = cluster
+        self._admission = admission
+        self._turns = Turns(cluster)
+        self._deadline = time.monotonic() + cluster.timeout
+        self._failures = 0
+
+    def next(self) -> Attempt:
+        return Attempt(self._cluster, self._admission, self._turns)
+
+    async def may_rerun(self, attempt: Attempt, error: BaseException) -> bool:
+        """Ends an attempt that has failed. Only one that surely did not commit is ever run again."""
+        attempt.close()
+        if (
+            not (attempt.beaten and isinstance(error, ConflictError | TooOldError))
+            or time.monotonic() >= self._deadline
+        ):
+            return False
+        if not attempt.new_turn:
+            self._failures += 1
+            if self._failures > _FREE_FAILURES:
+                await back_off(self._failures - _FREE_FAILURES)
+        return True
+
+
+def _key(name: tuple[Name, Name]) -> Key:
+    if not isinstance(name, tuple):
+        raise TypeError(f"a key is a tuple of a row and a column, not {type(name).__name__}")
+    row, column = name
+    return encode(row), encode(column)

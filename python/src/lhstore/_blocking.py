@@ -1,0 +1,196 @@
+"""The calls that block. Each runs on the store's own event loop, and a transaction's function on the caller's thread."""
+
+import asyncio
+import inspect
+import os
+import threading
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
+from functools import partial
+from typing import AnyStr, Self, TypeVar, overload
+
+from lhstore import aio
+from lhstore._attempt import Attempt, K
+from lhstore._encoding import Name
+
+T = TypeVar("T")
+
+
+def connect(
+    addresses: str | Iterable[str] = "127.0.0.1:7400",
+    *,
+    tls: str | os.PathLike[str] | None = None,
+    timeout: float = 30.0,
+) -> "Store":
+    """Finds the cluster through any of the addresses: `HOST:PORT`, with commas between them.
+
+    `tls` is the `client` folder that `lhstore certs` made. `timeout` is the seconds that each call may take, and for
+    which `transact` keeps rerunning.
+    """
+    return Store(aio.connect(addresses, tls=tls, timeout=timeout))
+
+
+class _LoopThread:
+    def __init__(self) -> None:
+        self.stopped = False
+        self._process = os.getpid()
+        self._lock = threading.Lock()
+        self._loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(target=self._loop.run_forever, name="lhstore", daemon=True)
+        self._thread.start()
+
+    @property
+    def usable(self) -> bool:
+        return not self.stopped and self._process == os.getpid()
+
+    def run(self, call: Callable[[], Awaitable[T]]) -> T:
+        async def awaited() -> T:
+            return await call()
+
+        if self._process != os.getpid():
+            raise RuntimeError("a store does not survive a fork: connect in each process")
+        with self._lock:
+            if self.stopped:
+                raise RuntimeError("the store is closed")
+            future = asyncio.run_coroutine_threadsafe(awaited(), self._loop)
+        try:
+            return future.result()
+        finally:
+            # It is still running if the wait was interrupted.
+            future.cancel()
+
+    def items(self, pages: AsyncIterator[list[T]]) -> Iterator[T]:
+        while (page := self.run(lambda: anext(pages, None))) is not None:
+            yield from page
+
+    def stop(self, last: Callable[[], Awaitable[None]]) -> None:
+        async def finish() -> None:
+            await last()
+            # Other threads' calls now fail, and must be told so before the loop ends.
+            await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()}, return_exceptions=True)
+
+        if not self.usable:
+            return
+        with self._lock:
+            if self.stopped:
+                return
+            self.stopped = True
+        asyncio.run_coroutine_threadsafe(finish(), self._loop).result()
+        self._loop.call_soon_threadsafe(self._loop.stop)
+        self._thread.join()
+        self._loop.close()
+
+
+class Snapshot:
+    """The keys as of one timestamp. Close it: an open one keeps old versions from being cleaned up."""
+
+    def __init__(self, attempt: Attempt, loop: _LoopThread) -> None:
+        self._attempt = attempt
+        self._loop = loop
+
+    def timestamp(self) -> int:
+        """It sees the commits below this."""
+        return self._loop.run(self._attempt.start)
+
+    def get(self, row: Name, column: Name = b"") -> bytes | None:
+        """None if the key is absent."""
+        return self._loop.run(lambda: self._attempt.get(row, column))
+
+    def get_all(self, keys: Iterable[K]) -> dict[K, bytes]:
+        """Reads `(row, column)` tuples in parallel. Absent keys are left out."""
+        # The iterable may be a listing, which must not run on the loop's thread.
+        wanted = tuple(keys)
+        return self._loop.run(lambda: self._attempt.get_all(wanted))
+
+    def list(self, row: AnyStr, prefix: Name = "") -> Iterator[tuple[AnyStr, bytes]]:
+        """A row's `(column, value)` pairs in byte order, fetched page by page. Columns have the type of `row`."""
+        return self._loop.items(self._attempt.list_pages(row, prefix))
+
+    @overload
+    def scan(self, *, row_prefix: str = "", column_prefix: str = "") -> Iterator[tuple[str, str, bytes]]: ...
+    @overload
+    def scan(self, *, row_prefix: bytes = b"", column_prefix: bytes = b"") -> Iterator[tuple[bytes, bytes, bytes]]: ...
+    def scan(self, *, row_prefix: Name = "", column_prefix: Name = "") -> Iterator[tuple[Name, Name, bytes]]:
+        """Each `(row, column, value)` once, in no useful order. Rows and columns are bytes if a prefix is."""
+        return self._loop.items(self._attempt.scan_pages(row_prefix, column_prefix))
+
+    def close(self) -> None:
+        if self._loop.usable:
+            self._loop.run(aio.Snapshot(self._attempt).close)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+class Transaction(Snapshot):
+    """A snapshot with writes, which its own reads see. Closing it without a commit drops them."""
+
+    def put(self, row: Name, column: Name, value: bytes | bytearray | memoryview) -> None:
+        self._attempt.put(row, column, value)
+
+    def delete(self, row: Name, column: Name = b"") -> None:
+        self._attempt.delete(row, column)
+
+    def commit(self) -> int:
+        """For a transaction from `begin`. Gives the commit timestamp, or with no writes the start."""
+        return self._loop.run(self._attempt.commit)
+
+    @property
+    def commit_timestamp(self) -> int | None:
+        """None until it has committed."""
+        return self._attempt.commit_timestamp
+
+
+class Store:
+    """A cluster. Make one for a process, and share it among its threads."""
+
+    def __init__(self, store: aio.Store) -> None:
+        self._store = store
+        self._loop = _LoopThread()
+        try:
+            self._loop.run(lambda: store)
+        except BaseException:
+            self.close()
+            raise
+
+    def transact(self, function: Callable[[Transaction], T]) -> T:
+        """Runs the function, commits, and gives its result. If it raises, nothing is written.
+
+        After a conflict it runs again on a new snapshot, so it should have no other effects.
+        """
+        attempts = self._store._attempts()
+        while True:
+            attempt = attempts.next()
+            try:
+                result = function(Transaction(attempt, self._loop))
+                if inspect.iscoroutine(result):
+                    result.close()
+                    raise TypeError("an async function needs a store from lhstore.aio.connect")
+                self._loop.run(attempt.finish)
+                return result
+            except BaseException as error:
+                if not (self._loop.usable and self._loop.run(partial(attempts.may_rerun, attempt, error))):
+                    raise
+
+    def begin(self) -> Transaction:
+        """A transaction that you commit or close yourself. Conflicts are yours to handle."""
+        return Transaction(self._loop.run(self._store.begin)._attempt, self._loop)
+
+    def snapshot(self, at: int | None = None) -> Snapshot:
+        """A view of every commit that has been acknowledged, or of those with a timestamp below `at`."""
+        return Snapshot(self._loop.run(lambda: self._store.snapshot(at))._attempt, self._loop)
+
+    def outcome(self, handle: str) -> int | None:
+        """Settles an `UnknownOutcomeError`: the commit timestamp, or None if it has not committed and now never will."""
+        return self._loop.run(lambda: self._store.outcome(handle))
+
+    def close(self) -> None:
+        self._loop.stop(self._store.close)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()

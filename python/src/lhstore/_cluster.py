@@ -1,0 +1,233 @@
+"""Gets each request answered by some node: failover, resending, generations, and the holding of open snapshots."""
+
+import asyncio
+import contextlib
+import random
+from collections.abc import Coroutine
+from pathlib import Path
+from typing import Any
+
+from lhstore._connection import TICK_SECONDS, Connection, load_tls, split_address
+from lhstore._encoding import Key, write_handle
+from lhstore._errors import ConflictError, Error, RefusedError, TooOldError, UnavailableError, UnknownOutcomeError
+from lhstore._schema import CONFLICT, OK, REFUSALS, ROLLED_BACK, TOO_OLD, UNDECIDED, Message, Request
+
+_PATIENCE_SECONDS = 1.5
+_HOLD_SECONDS = 2.0
+_SPREAD_SECONDS = 60.0
+_LONGEST_MILLIS = 30_000
+#: Of the timeout. The rest is for learning the outcome.
+_COMMIT_SHARE = 0.8
+#: Of the time that is left. The rest is for the coordinator's answer to arrive.
+_COORDINATOR_SHARE = 0.85
+
+_FINAL = {OK, CONFLICT, TOO_OLD, ROLLED_BACK} | REFUSALS
+_ERRORS: dict[int, type[Error]] = {CONFLICT: ConflictError, TOO_OLD: TooOldError, ROLLED_BACK: UnavailableError}
+
+
+class RecoveredError(TooOldError):
+    """The generation for which a request was made has ended."""
+
+
+def failure(response: Message) -> Error:
+    return _ERRORS.get(response.code, RefusedError)(response.detail or response.Code.Name(response.code))
+
+
+async def back_off(failures: int) -> None:
+    await asyncio.sleep(random.random() * 2 ** min(failures, 8) / 1000)
+
+
+class Doubt:
+    """Whether some copy of a commit may have been acted on without an answer."""
+
+    raised = False
+
+
+class Cluster:
+    """Sends everything to one node, and moves on to the next when that fails."""
+
+    def __init__(self, addresses: list[str], tls: Path | None, timeout: float) -> None:
+        for address in addresses:
+            split_address(address)
+        self.timeout = timeout
+        #: The cluster's id, which each recovery changes. 0 until a node has answered.
+        self.generation = 0
+        self.earlier_generations: set[int] = set()
+        #: The timestamp of each open snapshot, by its `id`.
+        self.open_snapshots: dict[int, int] = {}
+        self._seeds = addresses
+        self._addresses = random.sample(addresses, len(addresses))
+        self._tls_folder = tls
+        self._tls = load_tls(tls) if tls else None
+        self._connections: dict[str, Connection] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._loop: asyncio.AbstractEventLoop | None = None
+        self._closed = False
+
+    async def open(self) -> None:
+        if self._loop is not None:
+            return
+        self._loop = asyncio.get_running_loop()
+        self._spawn(self._tick())
+        await self.find_nodes()
+        self._spawn(self._keep_spread())
+        self._spawn(self._hold_snapshots())
+
+    async def close(self) -> None:
+        self._closed = True
+        for task in self._tasks:
+            task.cancel()
+        self._close_connections("the store is closed")
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def now(self) -> float:
+        if self._closed or self._loop is not asyncio.get_running_loop():
+            raise RuntimeError("the store is closed, was never awaited, or belongs to another event loop")
+        return self._loop.time()
+
+    async def call(
+        self, request: Message, generation: int | None, seconds: float | None = None, doubt: Doubt | None = None
+    ) -> Message:
+        """Gives a final answer, which may be a refusal. With a `generation`, only that one is asked."""
+        now = self.now()
+        deadline = now + (seconds or self.timeout)
+        patience = _PATIENCE_SECONDS + (request.ByteSize() / (1 << 20) if doubt else 0)
+        failures = 0
+        trouble = ""
+        mismatched = set()
+        while True:
+            if generation is not None and generation != self.generation:
+                raise RecoveredError("the cluster has been recovered since this snapshot was taken")
+            left = (deadline - now) * _COORDINATOR_SHARE
+            # A coordinator that runs out of time rolls a commit back. So it gets all of it, and a copy goes to another.
+            allowed, until = (left, min(deadline, now + patience)) if doubt else (min(left, patience), deadline)
+            if request.HasField("coordinate"):
+                request.coordinate.timeout_millis = min(int(allowed * 1000) + 1, _LONGEST_MILLIS)
+            connection = self._connection()
+            response = await connection.ask(request, self.generation, until, patience)
+            if response is not None and response.code in _FINAL:
+                return response
+            if doubt and (connection.may_have_sent if response is None else response.code == UNDECIDED):
+                doubt.raised = True
+            if response is not None:
+                trouble = f"{connection.address}: {response.detail or response.Code.Name(response.code)}"
+            elif connection.closed or not trouble:
+                trouble = f"{connection.address}: {connection.trouble}"
+            if connection.mismatched:
+                mismatched.add(connection.address)
+                if not self.generation and mismatched.issuperset(self._addresses):
+                    raise RefusedError(trouble)
+            if self._closed:
+                raise UnavailableError("the store was closed")
+            if self.now() - now >= patience * _COORDINATOR_SHARE:
+                patience *= 1.5
+            if response is not None and response.coordinated.start_delay_millis:
+                delay = response.coordinated.start_delay_millis / 1000 * random.uniform(0.5, 1.5)
+                await asyncio.sleep(min(delay, deadline - self.now()))
+                request.coordinate.waited = True
+            else:
+                if self._addresses[0] == connection.address:
+                    self._addresses.append(self._addresses.pop(0))
+                failures += 1
+                await back_off(failures)
+            if self._closed or (now := self.now()) >= deadline:
+                raise UnavailableError(f"timed out: {trouble}")
+
+    async def commit(self, request: Message, generation: int, primary: Key) -> Message:
+        """Gives an answer that is true of every copy that was sent. Any error but UnknownOutcomeError means no commit."""
+        doubt = Doubt()
+        try:
+            response = await self.call(request, generation, self.timeout * _COMMIT_SHARE, doubt)
+            if not doubt.raised or response.code in (OK, CONFLICT, ROLLED_BACK):
+                return response
+            cause = failure(response)
+        except Error as e:
+            if not doubt.raised:
+                raise
+            cause = e
+        if not self._closed:
+            with contextlib.suppress(Error):
+                response = await self.outcome(
+                    request.timestamp, primary, generation, self.timeout * (1 - _COMMIT_SHARE)
+                )
+                if response.code in (OK, ROLLED_BACK):
+                    response.detail = str(cause)
+                    return response
+        handle = write_handle(generation, request.timestamp, primary)
+        raise UnknownOutcomeError(f"the transaction may have committed: {cause}", handle) from cause
+
+    async def outcome(self, start: int, primary: Key, generation: int | None, seconds: float | None = None) -> Message:
+        request = Request(
+            timestamp=start, coordinate={"outcome": {"primary": {"row": primary[0], "column": primary[1]}}}
+        )
+        return await self.call(request, generation, seconds)
+
+    def post(self, request: Message) -> None:
+        """For advice that may be lost."""
+        if not self._closed:
+            self._connection().post(request, self.generation)
+
+    def _connection(self) -> Connection:
+        address = self._addresses[0]
+        connection = self._connections.get(address)
+        if connection is None or connection.closed:
+            if self._tls_folder:
+                # Renewed files count from the next connection on, once they are all there.
+                with contextlib.suppress(ValueError):
+                    self._tls = load_tls(self._tls_folder)
+            connection = self._connections[address] = Connection(address, self._tls, self._believe)
+        return connection
+
+    def _believe(self, frame: Message) -> bool:
+        if frame.cluster in (self.generation, 0):
+            return True
+        earlier = {generation.parent for generation in frame.lineage.generations}
+        if self.generation:
+            if self.generation not in earlier:
+                return False
+            # No request of the old generation may share a frame with one of the new.
+            self._close_connections("the cluster has been recovered")
+            self.open_snapshots.clear()
+        self.generation, self.earlier_generations = frame.cluster, earlier
+        return True
+
+    def _close_connections(self, trouble: str) -> None:
+        for connection in self._connections.values():
+            connection.close(trouble)
+
+    def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
+        self._tasks.add(asyncio.create_task(work))
+
+    async def _tick(self) -> None:
+        while True:
+            await asyncio.sleep(TICK_SECONDS)
+            self._connections = {address: c for address, c in self._connections.items() if not c.closed}
+            for address, connection in self._connections.items():
+                connection.tick(self.generation, wanted=address == self._addresses[0])
+
+    async def find_nodes(self) -> None:
+        """Learns the nodes and picks one at random, so that clients with the same addresses load all alike."""
+        response = await self.call(Request(coordinate={"nodes": {}}), None)
+        if response.code != OK:
+            raise failure(response)
+        nodes = list(response.coordinated.nodes)
+        random.shuffle(nodes)
+        self._addresses = nodes + [seed for seed in self._seeds if seed not in nodes]
+
+    async def _keep_spread(self) -> None:
+        while True:
+            await asyncio.sleep(_SPREAD_SECONDS * random.uniform(0.5, 1.5))
+            with contextlib.suppress(Error):
+                await self.find_nodes()
+
+    async def _hold_snapshots(self) -> None:
+        before = reported = 0
+        due = 0.0
+        while True:
+            await asyncio.sleep(TICK_SECONDS)
+            oldest = min(self.open_snapshots.values(), default=0)
+            if oldest and oldest == before and (oldest != reported or self.now() >= due):
+                with contextlib.suppress(Error):
+                    await self.call(Request(timestamps={"oldest_open": oldest}), self.generation, _HOLD_SECONDS)
+                    reported, due = oldest, self.now() + _HOLD_SECONDS
+            before = oldest

@@ -1,0 +1,201 @@
+"""One connection to one node: frames, the matching of answers to requests, and pings."""
+
+import asyncio
+import ssl
+import struct
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import cast
+
+import google_crc32c
+from google.protobuf.message import DecodeError
+
+from lhstore._errors import LimitError
+from lhstore._schema import Frame, Message, Request
+
+TICK_SECONDS = 0.1
+
+_PREAMBLE = b"LHST\0\0\0\1"
+_HEADER = struct.Struct(">II")
+_FRAME_BYTES = 32 << 20
+_FRAME_TARGET_BYTES = 1 << 20
+_PING_TICKS = 3
+_IDLE_TICKS = 50
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not (host and port.isdecimal() and 0 < int(port) < 65536):
+        raise ValueError(f"an address is HOST:PORT, not {address!r}")
+    return host.strip("[]"), int(port)
+
+
+def load_tls(folder: Path) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    # The authority signs for this cluster alone, and only its node certificate may be used by a server.
+    context.check_hostname = False
+    try:
+        context.load_verify_locations(folder / "ca.crt")
+        context.load_cert_chain(folder / "tls.crt", folder / "tls.key")
+    except OSError as e:
+        raise ValueError(f"{folder} needs a usable ca.crt, tls.crt and tls.key: {e}") from e
+    return context
+
+
+@dataclass(slots=True)
+class _Pending:
+    answer: asyncio.Future[Message | None]
+    until: float
+    patience: float
+
+
+class Connection(asyncio.Protocol):
+    """Takes requests at once, and sends all those of one turn of the event loop in one frame."""
+
+    def __init__(self, address: str, tls: ssl.SSLContext | None, believe: Callable[[Message], bool]) -> None:
+        self.address = address
+        self.closed = False
+        self.trouble = "no answer"
+        #: It failed in a way that says the two ends are set up differently.
+        self.mismatched = False
+        self._believe = believe
+        self._loop = asyncio.get_running_loop()
+        self._transport: asyncio.Transport | None = None
+        self._pending: dict[int, _Pending] = {}
+        self._last_id = 0
+        self._outgoing: list[bytes] = []
+        self._incoming = bytearray()
+        self._greeted = False
+        self._unsent_bytes = 0
+        # In ticks, so that an event loop that its program has blocked does not blame the node.
+        self._silence = 0
+        self._idleness = 0
+        self._opening = self._loop.create_task(self._open(tls))
+
+    async def _open(self, tls: ssl.SSLContext | None) -> None:
+        try:
+            await self._loop.create_connection(lambda: self, *split_address(self.address), ssl=tls)
+        except (OSError, ValueError) as e:
+            self.connection_lost(e)
+
+    @property
+    def may_have_sent(self) -> bool:
+        """Of a connection that is still opening, that it may yet."""
+        return self._transport is not None or not self.closed
+
+    def ask(self, request: Message, generation: int, until: float, patience: float) -> asyncio.Future[Message | None]:
+        """Gives None if the connection closes, the time `until` comes, or the node is silent for `patience` seconds."""
+        request.id = self._last_id = self._last_id + 1
+        self.post(request, generation)
+        answer = self._loop.create_future()
+        self._pending[self._last_id] = _Pending(answer, until, patience)
+        return answer
+
+    def post(self, request: Message, generation: int) -> None:
+        # Serialized frames that are put end to end parse as one frame with all their requests.
+        part = Frame(cluster=generation, requests=(request,)).SerializeToString()
+        if len(part) > _FRAME_BYTES:
+            raise LimitError(f"a transaction has {len(part)} bytes after compression, and the limit is {_FRAME_BYTES}")
+        if not self._outgoing:
+            self._loop.call_soon(self._flush)
+        self._outgoing.append(part)
+
+    def _flush(self) -> None:
+        if self._transport is None or self.closed:
+            return
+        parts, self._outgoing = self._outgoing, []
+        first = size = 0
+        for index, part in enumerate(parts):
+            if size and size + len(part) > _FRAME_TARGET_BYTES:
+                self._write(self._transport, parts[first:index])
+                first, size = index, 0
+            size += len(part)
+        if size:
+            self._write(self._transport, parts[first:])
+
+    @staticmethod
+    def _write(transport: asyncio.Transport, parts: list[bytes]) -> None:
+        body = b"".join(parts)
+        transport.write(_HEADER.pack(len(body), google_crc32c.value(body)) + body)
+
+    def tick(self, generation: int, wanted: bool) -> None:
+        unsent = self._transport.get_write_buffer_size() if self._transport else 0
+        self._silence = self._silence + 1 if self._pending and unsent >= self._unsent_bytes else 0
+        self._unsent_bytes = unsent
+        if self._silence == _PING_TICKS:
+            self.post(Request(id=2**63), generation)
+        now = self._loop.time()
+        silence = self._silence * TICK_SECONDS
+        if self._pending and all(silence >= pending.patience for pending in self._pending.values()):
+            self.close("no answer")
+        for request_id in [i for i, p in self._pending.items() if now >= p.until or silence >= p.patience]:
+            self._answer(request_id, None)
+        self._idleness = 0 if wanted or self._pending else self._idleness + 1
+        # One that is still opening would else send its requests long after they were given up.
+        if self._idleness >= (_IDLE_TICKS if self._transport else 1):
+            self.close("no answer")
+
+    def _answer(self, request_id: int, response: Message | None) -> None:
+        pending = self._pending.pop(request_id, None)
+        if pending is not None and not pending.answer.done():
+            pending.answer.set_result(response)
+
+    def close(self, trouble: str, mismatched: bool = False) -> None:
+        if self.closed:
+            return
+        self.closed, self.trouble, self.mismatched = True, trouble, mismatched
+        self._opening.cancel()
+        if self._transport is not None:
+            self._transport.abort()
+        for request_id in list(self._pending):
+            self._answer(request_id, None)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._transport.write(_PREAMBLE)
+        self._flush()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        mismatched = isinstance(exc, ssl.SSLError) and not isinstance(exc, ssl.SSLEOFError)
+        trouble = str(exc or "") or "the connection closed"
+        if mismatched or (self._transport is not None and not self._greeted):
+            trouble += ", before any answer. Do both ends use TLS, from the same authority?"
+        self.close(trouble, mismatched)
+
+    def data_received(self, data: bytes) -> None:
+        self._silence = 0
+        incoming = self._incoming
+        incoming += data
+        if not self._greeted:
+            if not _PREAMBLE.startswith(incoming[: len(_PREAMBLE)]):
+                self.close("it needs TLS, or is no node of lhstore with wire version 1", mismatched=True)
+            if self.closed or len(incoming) < len(_PREAMBLE):
+                return
+            self._greeted = True
+            del incoming[: len(_PREAMBLE)]
+        while len(incoming) >= _HEADER.size and not self.closed:
+            length, checksum = _HEADER.unpack_from(incoming)
+            if length > _FRAME_BYTES:
+                self.close("a frame is too long")
+            if len(incoming) < _HEADER.size + length:
+                return
+            body = bytes(incoming[_HEADER.size : _HEADER.size + length])
+            del incoming[: _HEADER.size + length]
+            self._receive(body, checksum)
+
+    def _receive(self, body: bytes, checksum: int) -> None:
+        if google_crc32c.value(body) != checksum:
+            self.close("a frame fails its checksum")
+            return
+        try:
+            frame = Frame.FromString(body)
+        except DecodeError:
+            self.close("a frame does not parse")
+            return
+        if self._believe(frame):
+            for response in frame.responses:
+                self._answer(response.id, response)
+        else:
+            self.close("the node belongs to another cluster, or a recovery has given it up")

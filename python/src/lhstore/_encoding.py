@@ -1,0 +1,75 @@
+"""Keys, values and handles as bytes, and their limits. Values must agree with the Java client's `ValueCodec`."""
+
+import base64
+import contextlib
+import struct
+from typing import TypeAlias
+
+import google_crc32c
+import lz4.block
+
+from lhstore._errors import Error, LimitError
+
+Name: TypeAlias = str | bytes
+Key: TypeAlias = tuple[bytes, bytes]
+
+NAME_BYTES = 8 << 10
+VALUE_BYTES = 8 << 20
+
+_PLAIN = b"\0"
+_LZ4 = b"\1"
+_SMALLEST_COMPRESSED = 256
+_HANDLE = struct.Struct(">QQH")
+
+
+def encode(name: Name) -> bytes:
+    if isinstance(name, str):
+        name = name.encode("utf-8", "surrogateescape")
+    elif not isinstance(name, bytes):
+        raise TypeError(f"rows and columns are str or bytes, not {type(name).__name__}")
+    if len(name) > NAME_BYTES:
+        raise LimitError(f"a row or column has {len(name)} bytes, and the limit is {NAME_BYTES}")
+    return name
+
+
+def decode(name: bytes) -> str:
+    """Any bytes survive the way back through `encode`."""
+    return name.decode("utf-8", "surrogateescape")
+
+
+def pack(value: bytes) -> bytes:
+    size = len(value)
+    if size >= _SMALLEST_COMPRESSED:
+        block: bytes = lz4.block.compress(value, store_size=False)
+        if 5 + len(block) < size - size // 16:
+            return b"".join((_LZ4, size.to_bytes(4), block))
+    return _PLAIN + value
+
+
+def unpack(stored: bytes) -> bytes:
+    if stored[:1] == _PLAIN:
+        return stored[1:]
+    size = int.from_bytes(stored[1:5])
+    if stored[:1] == _LZ4 and size <= VALUE_BYTES:
+        with contextlib.suppress(lz4.block.LZ4BlockError):
+            value: bytes = lz4.block.decompress(stored[5:], uncompressed_size=size)
+            if len(value) == size:
+                return value
+    raise Error("a stored value is in a form that this client does not know")
+
+
+def write_handle(generation: int, start: int, primary: Key) -> str:
+    """A primary says "not committed" of any transaction that it doesn't know, so the text has a checksum."""
+    body = _HANDLE.pack(generation, start, len(primary[0])) + b"".join(primary)
+    return base64.urlsafe_b64encode(google_crc32c.value(body).to_bytes(4) + body).decode()
+
+
+def read_handle(text: str) -> tuple[int, int, Key]:
+    with contextlib.suppress(ValueError, struct.error):
+        body = base64.urlsafe_b64decode(text)[4:]
+        generation, start, row_bytes = _HANDLE.unpack_from(body)
+        names = body[_HANDLE.size :]
+        primary = names[:row_bytes], names[row_bytes:]
+        if write_handle(generation, start, primary) == text.strip():
+            return generation, start, primary
+    raise ValueError(f"not the whole handle of a commit from the Python client: {text}")

@@ -1,0 +1,37 @@
+"""What a call can raise. Only after `UnknownOutcomeError` may a transaction have committed."""
+
+
+class Error(Exception):
+    """The base of the store's errors."""
+
+
+class ConflictError(Error):
+    """Another transaction wrote one of the keys first."""
+
+
+class UnavailableError(Error):
+    """The timeout passed. The message has the last reason."""
+
+
+class TooOldError(Error):
+    """The snapshot's versions are gone, or the cluster has been recovered since it was taken."""
+
+
+class LimitError(Error, ValueError):
+    """A key, a value or a transaction is too large."""
+
+
+class RefusedError(Error):
+    """Trying again won't help: the request is invalid, or the node speaks another protocol or has other certificates."""
+
+
+class UnknownOutcomeError(Error):
+    """The transaction may have committed. `store.outcome(error.handle)` settles it."""
+
+    def __init__(self, message: str, handle: str) -> None:
+        # Both are arguments so that the error survives pickling, as between processes.
+        super().__init__(message, handle)
+        self.handle = handle
+
+    def __str__(self) -> str:
+        return f"{self.args[0]} (handle {self.handle})"

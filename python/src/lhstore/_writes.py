@@ -1,0 +1,55 @@
+"""A transaction's buffered writes."""
+
+from collections.abc import Collection
+
+from lhstore._encoding import VALUE_BYTES, Key
+from lhstore._errors import LimitError
+
+_MOST_KEYS = 100_000
+_MOST_BYTES = 64 << 20
+_PRIMARY_COPIES_BYTES = 4 << 20
+_KEY_HEADER_BYTES = 10
+_STAND_IN_PREFIX = b"\xfflhprim\xff"
+
+
+class Writes:
+    """A write that would break a limit changes nothing."""
+
+    def __init__(self) -> None:
+        #: None for a deletion.
+        self.values: dict[Key, bytes | None] = {}
+        self._bytes = 0
+
+    def put(self, key: Key, value: bytes | bytearray | memoryview) -> None:
+        if not isinstance(value, bytes | bytearray | memoryview):
+            raise TypeError(f"a value is bytes, not {type(value).__name__}")
+        value = bytes(value)
+        if len(value) > VALUE_BYTES:
+            raise LimitError(f"a value has {len(value)} bytes, and the limit is {VALUE_BYTES}")
+        if len(key[0]) == 16 and key[0].startswith(_STAND_IN_PREFIX):
+            raise ValueError(f"rows of 16 bytes that begin with {_STAND_IN_PREFIX.hex(' ')} are reserved")
+        self.set(key, value)
+
+    def set(self, key: Key, value: bytes | None) -> None:
+        size = self._bytes + len(value or b"")
+        if key in self.values:
+            size -= len(self.values[key] or b"")
+        elif len(self.values) < _MOST_KEYS:
+            size += _length(key)
+        else:
+            raise LimitError(f"a transaction writes at most {_MOST_KEYS} keys")
+        if size > _MOST_BYTES:
+            raise LimitError(f"a transaction has {size} bytes, and the limit is {_MOST_BYTES}")
+        self.values[key] = value
+        self._bytes = size
+
+    def primary_first(self, turns: Collection[Key], start: int) -> list[Key]:
+        """Every lock names the primary, so where that would take too much room, a short key stands in."""
+        primary = min(turns or self.values, key=_length)
+        if (_length(primary) + _KEY_HEADER_BYTES) * len(self.values) > _PRIMARY_COPIES_BYTES:
+            primary = _STAND_IN_PREFIX + start.to_bytes(8), b""
+        return [primary, *(key for key in self.values if key != primary)]
+
+
+def _length(key: Key) -> int:
+    return len(key[0]) + len(key[1])

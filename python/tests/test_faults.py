@@ -1,0 +1,178 @@
+import asyncio
+import contextlib
+import pickle
+import signal
+import struct
+import time
+
+import google_crc32c
+import pytest
+from conftest import LocalCluster
+
+import lhstore
+from lhstore._schema import Frame
+
+
+class Relay:
+    """Stands before a node, and can cut the line at a commit, or pass the node off as one of another generation."""
+
+    def __init__(self, node):
+        self.node = node
+        #: "before" keeps the commit back in `held`, and "after" loses its answer.
+        self.cut = None
+        self.stay_down = False
+        self.down = False
+        self.held = None
+        self.generation = None
+        self.descends = True
+
+    async def serve(self, reader, writer):
+        host, port = self.node.split(":")
+        node_reader, node_writer = await asyncio.open_connection(host, port)
+        lost = set()
+
+        def fail():
+            self.cut, self.down = None, self.stay_down
+            raise ConnectionError
+
+        def request(frame):
+            if self.down:
+                raise ConnectionError
+            if frame.cluster == self.generation:
+                frame.cluster = 0
+            for one in frame.requests:
+                if self.cut and one.coordinate.HasField("commit"):
+                    lost.add(one.id)
+                    if self.cut == "before":
+                        self.held = one
+                        fail()
+
+        def answer(frame):
+            if self.generation:
+                if self.descends:
+                    frame.lineage.generations.add(id=self.generation, parent=frame.cluster)
+                frame.cluster = self.generation
+            for one in frame.responses:
+                del one.coordinated.nodes[:]
+                if one.id in lost:
+                    fail()
+
+        await asyncio.gather(self.pump(reader, node_writer, request), self.pump(node_reader, writer, answer))
+
+    async def pump(self, reader, writer, edit):
+        with contextlib.closing(writer), contextlib.suppress(ConnectionError, asyncio.IncompleteReadError):
+            writer.write(await reader.readexactly(8))
+            while True:
+                frame = Frame.FromString(await reader.readexactly(struct.unpack(">II", await reader.readexactly(8))[0]))
+                edit(frame)
+                body = frame.SerializeToString()
+                writer.write(struct.pack(">II", len(body), google_crc32c.value(body)) + body)
+
+
+@pytest.fixture
+def through_relay(cluster):
+    async def main(test):
+        relay = Relay(cluster.addresses.split(",")[0])
+        with contextlib.closing(await asyncio.start_server(relay.serve, "127.0.0.1", 0)) as server:
+            async with lhstore.aio.connect(f"127.0.0.1:{server.sockets[0].getsockname()[1]}", timeout=2) as store:
+                await test(relay, store)
+
+    return lambda test: asyncio.run(main(test))
+
+
+def adder(row, runs):
+    async def add(tx):
+        runs.append(await tx.get(row))
+        tx.put(row, "", b"%d" % (int(runs[-1] or 0) + 1))
+
+    return add
+
+
+@pytest.mark.parametrize("cut", ["before", "after"])
+def test_a_commit_whose_line_is_cut_takes_effect_once(through_relay, row, cut):
+    async def test(relay, store):
+        relay.cut, runs = cut, []
+        await store.transact(adder(row, runs))
+        assert (relay.cut, runs) == (None, [None])
+        assert await store.transact(lambda tx: tx.get(row)) == b"1"
+
+    through_relay(test)
+
+
+@pytest.mark.parametrize("cut", ["before", "after"])
+def test_an_unknown_outcome_is_not_rerun_and_is_settled_for_good(through_relay, store, row, cut):
+    async def test(relay, relayed):
+        relay.cut, relay.stay_down, runs = cut, True, []
+        with pytest.raises(lhstore.UnknownOutcomeError) as unknown:
+            await relayed.transact(adder(row, runs))
+        handle = pickle.loads(pickle.dumps(unknown.value)).handle
+        with pytest.raises(ValueError):
+            store.outcome(handle[:-4])
+        assert (store.outcome(handle) is not None) == (cut == "after")
+        relay.down = False
+        if relay.held:
+            await relayed._cluster.call(relay.held, None)
+        assert runs == [None]
+        assert store.transact(lambda tx: tx.get(row)) == (b"1" if cut == "after" else None)
+
+    through_relay(test)
+
+
+def test_a_recovery_ends_open_snapshots_and_the_store_goes_on(through_relay, row):
+    async def test(relay, store):
+        async with store.snapshot() as snapshot, store.begin() as tx:
+            relay.generation = 7
+            await store.transact(adder(row, []))
+            with pytest.raises(lhstore.TooOldError):
+                await snapshot.get(row)
+            tx.put(row, "old", b"")
+            with pytest.raises(lhstore.TooOldError):
+                await tx.commit()
+
+    through_relay(test)
+
+
+def test_another_cluster_is_not_believed(through_relay, row):
+    async def test(relay, store):
+        relay.generation, relay.descends = 7, False
+        with pytest.raises(lhstore.UnavailableError, match="another cluster"):
+            await store.snapshot()
+
+    through_relay(test)
+
+
+def test_a_store_leaves_a_node_that_hangs(cluster, store, row):
+    node = cluster.addresses.split(",").index(store._store._cluster._addresses[0]) + 1
+    cluster.signal(node, signal.SIGSTOP)
+    try:
+        store.transact(lambda tx: tx.put(row, "", b"x"))
+        assert store.transact(lambda tx: tx.get(row)) == b"x"
+    finally:
+        cluster.signal(node, signal.SIGCONT)
+
+
+def test_tls_and_a_snapshot_that_outlives_the_retention(tmp_path, cluster, row):
+    options = "--nodes", "1", "--replicas", "1", "--tls", "--retention", "1s", "--set", "fence-millis=200"
+    with LocalCluster(tmp_path / "tls", *options) as secure:
+        certificate = secure.folder / "certs/client"
+        with lhstore.connect(secure.addresses, tls=certificate) as store:
+            store.transact(lambda tx: tx.put(row, "", b"old"))
+            with store.snapshot() as dropped:
+                at = dropped.timestamp()
+            store.transact(lambda tx: tx.put(row, "", b"held"))
+            with store.snapshot() as held:
+                store.transact(lambda tx: tx.put(row, "", b"new"))
+                with pytest.raises(lhstore.TooOldError):
+                    for _ in range(300):
+                        with store.snapshot(at=at) as old:
+                            assert old.get(row) == b"old"
+                        time.sleep(0.1)
+                time.sleep(3)
+                assert held.get(row) == b"held"
+
+        secure.run("certs", "--dir", tmp_path / "other")
+        with pytest.raises(lhstore.RefusedError, match="CERTIFICATE_VERIFY_FAILED"):
+            lhstore.connect(secure.addresses, tls=tmp_path / "other/client")
+        for addresses, tls in [(secure.addresses, None), (cluster.addresses, certificate)]:
+            with pytest.raises(lhstore.Error, match="TLS"):
+                lhstore.connect(addresses, tls=tls, timeout=0.5)
