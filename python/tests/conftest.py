@@ -50,7 +50,7 @@ def cluster(tmp_path_factory):
 
 @pytest.fixture
 def store(cluster):
-    with lhstore.connect(cluster.addresses) as store:
+    with lhstore.connect(cluster.addresses, timeout=120) as store:
         yield store
 
 

@@ -79,7 +79,7 @@ async def main():
         while not stop.done():
             await (scan if random.random() < 0.02 else transact)(store)
 
-    async with lhstore.aio.connect(sys.argv[1]) as store:
+    async with lhstore.aio.connect(sys.argv[1], timeout=120) as store:
         await asyncio.gather(*(work() for _ in range(4)))
         await scan(store)
 

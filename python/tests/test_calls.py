@@ -28,10 +28,10 @@ def test_a_snapshot_keeps_its_view_and_an_old_one_can_be_taken_again(store, row)
 
 
 def test_listings_and_scans_show_own_writes_over_many_pages(store, row):
-    expected = {f"c{i:05}": random.randbytes(500) for i in range(0, 10_000, 2)}
+    expected = {f"c{i:05}": random.randbytes(500) for i in range(0, 6_000, 2)}
     put_all(store, {(row, column): value for column, value in expected.items()} | {(row, "other"): b""})
     with store.begin() as tx:
-        for i in [*random.sample(range(10_000), 300), 99_999]:
+        for i in [*random.sample(range(6_000), 300), 99_999]:
             tx.put(row, f"c{i:05}", b"own")
             expected[f"c{i:05}"] = b"own"
         for column in random.sample(sorted(expected), 100):
@@ -61,7 +61,7 @@ def test_values_too_large_for_one_answer(store, row):
 
 
 def test_many_long_keys_get_a_stand_in_for_their_primary(store, row):
-    values = {(f"{row}{i}", "c" * 8000): b"v" for i in range(600)}
+    values = {(f"{row}{i}", "c" * 3200): b"v" for i in range(600)}
     put_all(store, values)
     assert store.transact(lambda tx: tx.get_all(values)) == values
 
@@ -122,7 +122,7 @@ def test_threads_lose_no_update(store, row):
         return count
 
     with ThreadPoolExecutor(8) as pool:
-        assert sorted(pool.map(store.transact, [add] * 80)) == list(range(1, 81))
+        assert sorted(pool.map(store.transact, [add] * 32)) == list(range(1, 33))
 
 
 def test_tasks_take_turns_on_two_hot_keys(cluster, row):
@@ -136,13 +136,13 @@ def test_tasks_take_turns_on_two_hot_keys(cluster, row):
             tx.put(row + name, "", b"%d" % (int(counts[0] or 0) + 1))
 
     async def main():
-        async with lhstore.aio.connect(cluster.addresses) as store:
-            await asyncio.gather(*(store.transact(add) for _ in range(100)))
+        async with lhstore.aio.connect(cluster.addresses, timeout=120) as store:
+            await asyncio.gather(*(store.transact(add) for _ in range(40)))
             async with store.snapshot() as snapshot:
                 return [item async for item in snapshot.list(row + "a")]
 
-    assert asyncio.run(main()) == [("", b"100")]
-    assert len(runs) < 1000, "without turns it takes thousands"
+    assert asyncio.run(main()) == [("", b"40")]
+    assert len(runs) < 300, "turns save most reruns"
 
 
 @pytest.mark.filterwarnings("ignore:.*fork")

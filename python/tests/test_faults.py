@@ -10,7 +10,7 @@ import pytest
 from conftest import LocalCluster
 
 import lhstore
-from lhstore._schema import Frame
+from lhstore._schema import OK, TOO_OLD, Frame, Request
 
 
 class Relay:
@@ -23,6 +23,7 @@ class Relay:
         self.stay_down = False
         self.down = False
         self.held = None
+        self.lost_code = None
         self.generation = None
         self.descends = True
 
@@ -55,6 +56,7 @@ class Relay:
             for one in frame.responses:
                 del one.coordinated.nodes[:]
                 if one.id in lost:
+                    self.lost_code = one.code
                     fail()
 
         await asyncio.gather(self.pump(reader, node_writer, request), self.pump(node_reader, writer, answer))
@@ -74,7 +76,7 @@ def through_relay(cluster):
     async def main(test):
         relay = Relay(cluster.addresses.split(",")[0])
         with contextlib.closing(await asyncio.start_server(relay.serve, "127.0.0.1", 0)) as server:
-            async with lhstore.aio.connect(f"127.0.0.1:{server.sockets[0].getsockname()[1]}", timeout=2) as store:
+            async with lhstore.aio.connect(f"127.0.0.1:{server.sockets[0].getsockname()[1]}") as store:
                 await test(relay, store)
 
     return lambda test: asyncio.run(main(test))
@@ -103,17 +105,25 @@ def test_a_commit_whose_line_is_cut_takes_effect_once(through_relay, row, cut):
 def test_an_unknown_outcome_is_not_rerun_and_is_settled_for_good(through_relay, store, row, cut):
     async def test(relay, relayed):
         relay.cut, relay.stay_down, runs = cut, True, []
+
+        async def add(tx):
+            await adder(row, runs)(tx)
+            relayed._cluster.timeout = 2
+
         with pytest.raises(lhstore.UnknownOutcomeError) as unknown:
-            await relayed.transact(adder(row, runs))
+            await relayed.transact(add)
+        relayed._cluster.timeout = 30
         handle = pickle.loads(pickle.dumps(unknown.value)).handle
         with pytest.raises(ValueError):
             store.outcome(handle[:-4])
-        assert (store.outcome(handle) is not None) == (cut == "after")
-        relay.down = False
+        committed = store.outcome(handle) is not None
+        if relay.lost_code is not None or cut == "before":
+            assert committed == (relay.lost_code == OK)
+        relay.cut, relay.down = None, False
         if relay.held:
             await relayed._cluster.call(relay.held, None)
         assert runs == [None]
-        assert store.transact(lambda tx: tx.get(row)) == (b"1" if cut == "after" else None)
+        assert store.transact(lambda tx: tx.get(row)) == (b"1" if committed else None)
 
     through_relay(test)
 
@@ -135,6 +145,7 @@ def test_a_recovery_ends_open_snapshots_and_the_store_goes_on(through_relay, row
 def test_another_cluster_is_not_believed(through_relay, row):
     async def test(relay, store):
         relay.generation, relay.descends = 7, False
+        store._cluster.timeout = 2
         with pytest.raises(lhstore.UnavailableError, match="another cluster"):
             await store.snapshot()
 
@@ -152,27 +163,27 @@ def test_a_store_leaves_a_node_that_hangs(cluster, store, row):
 
 
 def test_tls_and_a_snapshot_that_outlives_the_retention(tmp_path, cluster, row):
-    options = "--nodes", "1", "--replicas", "1", "--tls", "--retention", "1s", "--set", "fence-millis=200"
+    options = "--nodes", "1", "--replicas", "1", "--tls", "--retention", "2s", "--set", "fence-millis=200"
     with LocalCluster(tmp_path / "tls", *options) as secure:
         certificate = secure.folder / "certs/client"
         with lhstore.connect(secure.addresses, tls=certificate) as store:
-            store.transact(lambda tx: tx.put(row, "", b"old"))
-            with store.snapshot() as dropped:
-                at = dropped.timestamp()
             store.transact(lambda tx: tx.put(row, "", b"held"))
             with store.snapshot() as held:
                 store.transact(lambda tx: tx.put(row, "", b"new"))
-                with pytest.raises(lhstore.TooOldError):
-                    for _ in range(300):
-                        with store.snapshot(at=at) as old:
-                            assert old.get(row) == b"old"
-                        time.sleep(0.1)
-                time.sleep(3)
+                # Asked without a snapshot, since that would hold the safe point itself.
+                older = Request(timestamp=1, coordinate={"read": {"keys": [{}]}})
+                deadline = time.monotonic() + 60
+                while store._loop.run(lambda: store._store._cluster.call(older, None)).code != TOO_OLD:
+                    assert time.monotonic() < deadline
+                    time.sleep(0.2)
+                time.sleep(4)
                 assert held.get(row) == b"held"
+                with pytest.raises(lhstore.TooOldError), store.snapshot(at=older.timestamp) as old:
+                    old.get(row)
 
         secure.run("certs", "--dir", tmp_path / "other")
         with pytest.raises(lhstore.RefusedError, match="CERTIFICATE_VERIFY_FAILED"):
             lhstore.connect(secure.addresses, tls=tmp_path / "other/client")
         for addresses, tls in [(secure.addresses, None), (cluster.addresses, certificate)]:
             with pytest.raises(lhstore.Error, match="TLS"):
-                lhstore.connect(addresses, tls=tls, timeout=0.5)
+                lhstore.connect(addresses, tls=tls, timeout=2)

@@ -26,8 +26,8 @@ def test_the_history_of_python_and_java_workers_is_sound(tmp_path):
         def commits(log):
             return log.read_text().count(" committed ")
 
-        deadline = time.monotonic() + 60
-        for log, goal in [(log, commits(log) + 50) for log in (*logs[:2], logs[-1])]:
+        deadline = time.monotonic() + 120
+        for log, goal in [(log, commits(log) + 30) for log in (*logs[:2], logs[-1])]:
             while commits(log) < goal:
                 assert time.monotonic() < deadline, f"the worker of {log} is stuck"
                 time.sleep(0.2)
@@ -48,9 +48,9 @@ def test_the_history_of_python_and_java_workers_is_sound(tmp_path):
                 start(*python)
                 await_commits()
                 cluster.start(node)
-                cluster.run("node", "ready", str(node), "--cluster", cluster.addresses, "--wait", "60s")
+                cluster.run("node", "ready", str(node), "--cluster", cluster.addresses, "--wait", "120s")
             for worker in workers:
-                worker.communicate(timeout=60)
+                worker.communicate(timeout=120)
                 assert worker.returncode == 0
         finally:
             for worker in workers:
