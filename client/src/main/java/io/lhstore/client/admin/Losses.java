@@ -201,10 +201,11 @@ final class Losses {
                 .filter(info -> info.getMember().getRole() == Member.Role.ANY
                         || (info.getMember().getRole() == Member.Role.CONTROL && !Groups.isBucket(group)))
                 .min(preference)
-                .orElseThrow(() ->
-                        new RefusedException("no node that answers can hold " + Groups.name(group) + ": add one first"))
-                .getMember()
-                .getId();
+                .map(info -> info.getMember().getId())
+                .orElseGet(() -> {
+                    obstacles.add("no node that answers can hold " + Groups.name(group) + ": add one first");
+                    return 0;
+                });
     }
 
     /** It may rebuild the group at any moment, so no other node must be told to. */
