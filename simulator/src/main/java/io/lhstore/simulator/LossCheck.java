@@ -236,7 +236,7 @@ final class LossCheck {
             return;
         }
         List<Transaction> lostWriters = transactions.headMap(read.snapshot).values().stream()
-                .filter(writer -> writer.commit != 0
+                .filter(writer -> (writer.commit != 0 || writer.handedOver)
                         && !writer.aborted
                         && read.value.equals(writer.writes.get(read.key))
                         && !isKept(writer, read.key))
