@@ -176,7 +176,7 @@ class CoordinatorFaultsTest extends Script {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 17})
+    @ValueSource(ints = {3, 7})
     void clientsChooseACoordinatorOnlyInASmallCrowdedCluster(int nodes) {
         start(nodes, BUCKETS);
         Client client = client(Options.DEFAULT.with(Options.Path.CHOSEN));

@@ -13,7 +13,7 @@ public record Options(
     public static final Options DEFAULT = new Options(30_000, true, false, true, 4096);
 
     public Options(long timeoutMillis, boolean hints, boolean frozenImage, boolean turns, int maxTransactions) {
-        this(timeoutMillis, hints, frozenImage, turns, maxTransactions, Path.DIRECT);
+        this(timeoutMillis, hints, frozenImage, turns, maxTransactions, Path.CHOSEN);
     }
 
     public Options with(Path other) {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Coordination {
     /** Among more nodes, the coordinators' requests share too few frames. See journal/coordinator.md. */
-    private static final int MOST_NODES = 16;
+    private static final int MOST_NODES = 6;
 
     /** With fewer, a node has time for its clients' frames, and a coordinator only adds a hop. */
     private static final int LEAST_CLIENTS = 128;
