@@ -97,8 +97,12 @@ public final class Layout {
             delta.getJobsBuilderList().forEach(job -> job.getProgressBuilder().clearCheckpoint());
             return delta.build();
         };
-        boolean recent = version > 0 && version <= version() && version() - version <= CACHED_DELTAS;
-        return recent && page == 0 ? deltas.computeIfAbsent(version, make) : make.apply(version);
+        return isShared(version, page) ? deltas.computeIfAbsent(version, make) : make.apply(version);
+    }
+
+    /** Whether that page is made only once, for all who ask. */
+    public boolean isShared(long version, int page) {
+        return page == 0 && version > 0 && version <= version() && version() - version <= CACHED_DELTAS;
     }
 
     /** All of it, as small as every node of the cluster can read it. */

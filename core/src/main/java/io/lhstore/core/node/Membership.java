@@ -100,6 +100,7 @@ final class Membership {
     }
 
     void tick() {
+        tables.tick();
         if (!asking.isDue()) {
             return;
         }
@@ -114,7 +115,14 @@ final class Membership {
             announcements = Math.max(0, announcements - 1);
             context.layout.members().stream()
                     .filter(member -> member.getId() != context.self() && context.peers.heardAt(member.getId()) == 0)
-                    .forEach(member -> welcome(member.getAddress(), 0, 0));
+                    .forEach(member -> announce(member.getAddress()));
+        }
+    }
+
+    /** A node that gets no table now is invited to ask for it, so that the same few do not get it every time. */
+    private void announce(String address) {
+        if (!welcome(address, 0, 0)) {
+            seeds.join(address, self(), 0);
         }
     }
 
@@ -200,7 +208,7 @@ final class Membership {
 
     private void answerJoin(Member joiner, int tablePage, Consumer<Member> admit) {
         if (joiner.getId() != 0) {
-            welcome(joiner.getAddress(), context.layout.version(), 0);
+            send(joiner.getAddress(), tables.forNode(context.layout, context.layout.version(), 0));
         } else if (listed(context.layout.members(), joiner.getAddress()) != null) {
             welcome(joiner.getAddress(), 0, tablePage);
         } else {
@@ -303,12 +311,17 @@ final class Membership {
         };
     }
 
-    private void welcome(String address, long since, int page) {
-        context.outbox.send(
-                address,
-                PeerMessage.newBuilder()
-                        .setWelcome(tables.forNode(context.layout, since, page))
-                        .build());
+    /** Returns whether there was room for it. */
+    private boolean welcome(String address, long since, int page) {
+        Table table = tables.offer(address, context.layout, since, page);
+        if (table != null) {
+            send(address, table);
+        }
+        return table != null;
+    }
+
+    private void send(String address, Table welcome) {
+        context.outbox.send(address, PeerMessage.newBuilder().setWelcome(welcome).build());
     }
 
     static @Nullable Member listed(Collection<Member> members, String address) {

@@ -140,8 +140,12 @@ final class Reporter {
                 .setOracleSilent(control != null && control.isOracleSilent())
                 .setOldestView(control == null ? 0 : control.oldestView());
         Layout layout = control == null ? context.layout : control.layout();
-        if (layout.version() > report.getTableVersion()) {
-            directive.setTable(membership.tables.forNode(layout, report.getTableVersion(), report.getTablePage()));
+        Table table = layout.version() > report.getTableVersion()
+                ? membership.tables.offer(
+                        report.getMember().getAddress(), layout, report.getTableVersion(), report.getTablePage())
+                : null;
+        if (table != null) {
+            directive.setTable(table);
         }
         direct(report.getMember(), directive);
         if (unanswered > PATIENCE && report.getTableVersion() > layout.version()) {

@@ -1,6 +1,6 @@
 package io.lhstore.core.node;
 
-import io.lhstore.core.runtime.Basics;
+import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.TablePages;
@@ -13,13 +13,29 @@ final class TableExchange {
     /** About the least that a packed placement takes. */
     private static final int PLACEMENT_BYTES = 8;
 
-    private final Basics context;
+    private final Context context;
     private final int pagePlacements;
+    private final PagesInFlight inFlight;
     private final TablePages arriving = new TablePages();
 
-    TableExchange(Basics context) {
+    TableExchange(Context context) {
         this.context = context;
+        inFlight = new PagesInFlight(context);
         pagePlacements = Math.max(1, context.settings.getInt(Setting.BATCH_BYTES) / PLACEMENT_BYTES);
+    }
+
+    void tick() {
+        inFlight.tick();
+    }
+
+    /** For a node that will ask again. Null while too much is on its way, and then no page is made for it alone. */
+    @Nullable
+    Table offer(String address, Layout source, long since, int page) {
+        if (!inFlight.hasRoomFor(address) && !source.isShared(since, page)) {
+            return null;
+        }
+        Table table = forNode(source, since, page);
+        return inFlight.admit(address, table.getSerializedSize()) ? table : null;
     }
 
     Table forNode(Layout source, long since, int page) {

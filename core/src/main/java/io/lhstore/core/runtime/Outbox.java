@@ -172,6 +172,15 @@ public final class Outbox {
         };
     }
 
+    /** What waits to leave for that address: in the network, or sent to the address since the last flush. */
+    public long queuedFor(String address) {
+        return network.queuedFor(address)
+                + drafts.stream()
+                        .filter(draft -> address.equals(draft.address))
+                        .mapToLong(draft -> draft.frame.getPeer(0).getSerializedSize())
+                        .sum();
+    }
+
     private long queuedFor(long destination) {
         if (destination > 0) {
             return network.queuedFor(destination);
