@@ -321,7 +321,8 @@ final class Membership {
     }
 
     private void send(String address, Table welcome) {
-        context.outbox.send(address, PeerMessage.newBuilder().setWelcome(welcome).build());
+        context.outbox.send(
+                address, PeerMessage.newBuilder().setWelcome(welcome).build());
     }
 
     static @Nullable Member listed(Collection<Member> members, String address) {
