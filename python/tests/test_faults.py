@@ -167,18 +167,23 @@ def test_tls_and_a_snapshot_that_outlives_the_retention(tmp_path, cluster, row):
     with LocalCluster(tmp_path / "tls", *options) as secure:
         certificate = secure.folder / "certs/client"
         with lhstore.connect(secure.addresses, tls=certificate) as store:
+
+            def read(timestamp):
+                """Without a snapshot, which would hold the safe point itself."""
+                request = Request(timestamp=timestamp, coordinate={"read": {"keys": [{}]}})
+                return store._loop.run(lambda: store._store._cluster.call(request, None))
+
+            before = read(0).timestamp
             store.transact(lambda tx: tx.put(row, "", b"held"))
             with store.snapshot() as held:
                 store.transact(lambda tx: tx.put(row, "", b"new"))
-                # Asked without a snapshot, since that would hold the safe point itself.
-                older = Request(timestamp=1, coordinate={"read": {"keys": [{}]}})
                 deadline = time.monotonic() + 60
-                while store._loop.run(lambda: store._store._cluster.call(older, None)).code != TOO_OLD:
+                while read(before).code != TOO_OLD:
                     assert time.monotonic() < deadline
                     time.sleep(0.2)
-                time.sleep(4)
+                time.sleep(2)
                 assert held.get(row) == b"held"
-                with pytest.raises(lhstore.TooOldError), store.snapshot(at=older.timestamp) as old:
+                with pytest.raises(lhstore.TooOldError), store.snapshot(at=before) as old:
                     old.get(row)
 
         secure.run("certs", "--dir", tmp_path / "other")

@@ -1,0 +1,37 @@
+# The Python client
+
+**Problem.** Crawlers are often written in Python. The Java client's engine hashes, keeps an image and a table, and runs the commit's steps:
+thousands of lines that a second language would have to repeat and keep right. Once [a node could coordinate](coordinator.md), a client needed only
+frames, failover, reruns and the form of values.
+
+## One logic for blocking calls and asyncio
+
+| option | verdict |
+|---|---|
+| Generators that yield requests, with a socket driver and an asyncio driver | Rejected on paper. The drivers hold most of the hard parts (pings, failover, holding snapshots), so those would stand twice. And the blocking one needs a thread anyway, to hold a snapshot while its caller computes. |
+| Generate the blocking source from the asynchronous one | Rejected on paper, for the same thread, and for a second build step. |
+| All logic in asyncio. A blocking store has a loop on its own thread | Built. Threads share frames as tasks do. The function of a transaction runs on its caller's thread, and `put` never crosses. |
+
+It costs two wake-ups a call. One update at a time took 10.9 ms blocking and 8.1 ms with asyncio, on an overloaded machine.
+
+## The schema
+
+Generated code in git would be a second copy. Code generated at build time refuses a protobuf library older than the build's compiler, which a crawler's other
+dependencies may forbid. So the build compiles the protocol's files to descriptors, and the package loads them into a pool of its own. The price is that mypy
+sees messages as `Any`. They don't appear in the public calls.
+
+## Commits
+
+- A coordinator that runs out of time rolls the commit back. So it gets nearly all the time there is, and after 1.5 s, plus 1 s for each MiB, a copy goes to the next node.
+  To ask for the outcome at that point would be simpler, but that aborts, and a large commit on a slow cluster would never finish.
+- The last fifth of the timeout is kept for the outcome. A `TOO_OLD` to a later copy also leads there, in case it speaks only of that copy.
+- A node's silence is counted in the loop's ticks and not in seconds, since a Python program often blocks its own loop.
+
+## What the tests have caught
+
+Two bugs were planted to try the tests. With a commit that takes a new start, the history checker reported its limit of 100 violations. With snapshots never held,
+the test of holding still passed: it waited for timestamp 1 to be too old, which says nothing of where the safe point is. Its first form had polled with real snapshots, which held
+the safe point themselves. It now polls, with bare requests, a timestamp just before the held one, and catches that bug.
+
+Generations are tested through a relay that rewrites frames. One run by hand through a real `recover` agreed: the open snapshot was too old, the commit in flight
+was unknown and then settled, and the same store went on.
