@@ -11,6 +11,7 @@ import io.lhstore.server.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
@@ -68,13 +69,11 @@ class RestoreTest {
             BackupTest.fill(store, 1);
             List<Entry> saved = BackupTest.everything(store);
             cluster.kill(4);
-            cli.run("backup", "without4", "--skip-unavailable", "--timeout", "2s")
-                    .ok();
+            savePartial(cluster, "without4");
             cluster.start(4);
             store.admin().awaitHealthy();
             cluster.kill(5);
-            cli.run("backup", "without5", "--skip-unavailable", "--timeout", "2s")
-                    .ok();
+            savePartial(cluster, "without5");
             Files.move(cluster.data(5), folder.resolve("lost"));
             cluster.start(5);
 
@@ -87,6 +86,13 @@ class RestoreTest {
             assertThat(cli.run("status").ok()).contains("lost the data");
             cli.run("recover", "--accept-loss", "--backup", "without4").ok();
             assertThat(BackupTest.everything(store)).isEqualTo(saved);
+        }
+    }
+
+    /** In this process: a new one can spend so short a timeout on loading its classes. */
+    private void savePartial(LocalCluster cluster, String name) {
+        try (Store store = cluster.builder().timeout(Duration.ofSeconds(2)).connect()) {
+            LocalBackups.of(store).skippingUnavailable(true).save(url(name));
         }
     }
 
