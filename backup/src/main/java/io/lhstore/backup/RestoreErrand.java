@@ -61,10 +61,12 @@ final class RestoreErrand {
         if (errand.getRestore().getOnlyCheck()) {
             BackupCheck.run(contents, RestoreWork.partsIn(contents, ranges), crew, errand, tally);
         } else {
-            ClusterJob end = follow(begin());
+            ClusterJob joined = begin();
+            boolean repeated = joined.getState() == State.DONE && joined.getCommand() != errand.getId();
+            ClusterJob end = follow(joined);
             Restores.requireDone(end);
             show(end.getProgress());
-            tally.update(state -> state.setRound(end.getRound()));
+            tally.update(state -> state.setRound(end.getRound()).setRepeated(repeated));
         }
         tally.update(state -> state.addAllGaps(gaps));
     }

@@ -4,9 +4,6 @@ import io.lhstore.bench.ClusterOptions;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Backups;
-import io.lhstore.client.admin.Restores;
-import io.lhstore.protocol.wire.ClusterJob;
-import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -80,12 +77,8 @@ final class RestoreCommand extends CopyCommand {
         if (onlyCheck) {
             return backups.check(url);
         }
-        Restores restores = store.admin().restores();
-        Optional<Long> done = restores.newest()
-                .filter(job -> job.getState() == ClusterJob.State.DONE)
-                .map(ClusterJob::getId);
         Backups.Progress end = backups.skippingUnavailable(skipUnavailable).restore(url);
-        earlier = done.equals(restores.newest().map(ClusterJob::getId));
+        earlier = end.repeated();
         return end;
     }
 

@@ -27,6 +27,7 @@ public final class Backups {
      * @param checking a restore is reading every file, and has loaded nothing yet
      * @param gaps what the backup lacks; known only at the end. It is whole only if this is empty.
      * @param warnings the nodes whose share others had to do, each with the reason; known only at the end
+     * @param repeated an earlier call had finished this restore, and this one loaded nothing
      */
     public record Progress(
             long timestamp,
@@ -36,7 +37,8 @@ public final class Backups {
             int parts,
             boolean checking,
             List<Gap> gaps,
-            List<String> warnings) {}
+            List<String> warnings,
+            boolean repeated) {}
 
     /** Where the work is directed from. */
     public interface Director {
@@ -134,6 +136,7 @@ public final class Backups {
                 state.getParts(),
                 state.getChecking(),
                 state.getGapsList().stream().map(Gap::decode).toList(),
-                List.copyOf(state.getWarningsList()));
+                List.copyOf(state.getWarningsList()),
+                state.getRepeated());
     }
 }
