@@ -46,7 +46,7 @@ final class StatusCommand extends AdminCommand {
 
     @Override
     int run(Admin admin) throws IOException {
-        Status status = admin.status(observerLag);
+        Status status = admin.patientStatus(observerLag);
         if (json) {
             System.out.println(
                     new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(status));
@@ -62,18 +62,21 @@ final class StatusCommand extends AdminCommand {
     }
 
     private static void printSummary(Status status) {
+        boolean unsure = status.nodes().stream().anyMatch(node -> node.trouble().equals(Status.NO_ANSWER));
+        String upTo = unsure ? "up to " : "";
         System.out.printf(
                 """
                 health    %s
-                may fail  %d more %s%s without loss of service
+                may fail  %s%d more %s%s without loss of service
                 file      %,d buckets: level %d, split pointer %,d
-                replicas  %d of each bucket; %,d under-replicated, %,d without a leader, %,d moving
+                replicas  %d of each bucket; %s%,d under-replicated, %s%,d without a leader, %,d moving
                 locks     %,d
                 forwards  %,d once, %,d twice, %,d refused for needing a third
                 version   %s; feature level %d
 
                 """,
                 health(status),
+                unsure ? "at least " : "",
                 status.mayFail(),
                 status.mayFail() == 1 ? "node" : "nodes",
                 zonesThatMayFail(status),
@@ -81,7 +84,9 @@ final class StatusCommand extends AdminCommand {
                 status.level(),
                 status.splitPointer(),
                 status.replicas(),
+                upTo,
                 status.underReplicated(),
+                upTo,
                 status.leaderless(),
                 status.moving(),
                 status.locks(),
@@ -140,8 +145,8 @@ final class StatusCommand extends AdminCommand {
                         node.address(),
                         state(node),
                         node.replicas(),
-                        node.leaders(),
-                        Table.size(node.bytes()),
+                        node.up() ? node.leaders() : "?",
+                        node.up() ? Table.size(node.bytes()) : "?",
                         node.version(),
                         node.machine(),
                         node.zone()));

@@ -113,13 +113,25 @@ public final class Admin {
 
     /** The same, with how old a pending change may be before its observer counts as behind */
     public Status status(Duration observerLag) {
-        Status status = Diagnosis.of(cluster.survey(Cluster.BRIEF), observerLag);
+        return status(observerLag, 0);
+    }
+
+    /** The same, but waits up to the store's timeout for nodes that are late and that the cluster does not call down. */
+    public Status patientStatus(Duration observerLag) {
+        return status(observerLag, cluster.timeoutMillis());
+    }
+
+    private Status status(Duration observerLag, long patienceMillis) {
+        long began = System.nanoTime();
+        Status status = Diagnosis.of(cluster.awaitLate(cluster.survey(Cluster.BRIEF), patienceMillis / 2), observerLag);
         if (status.leaderless() == 0) {
             return status;
         }
         // A leader that is handing over can be missed by both nodes. And only a full list shows a missing replica.
         Cluster.pause(SECOND_LOOK_MILLIS);
-        return Diagnosis.of(cluster.survey(Cluster.FULL), observerLag);
+        Survey full = cluster.survey(Cluster.FULL);
+        long left = patienceMillis - Duration.ofNanos(System.nanoTime() - began).toMillis();
+        return Diagnosis.of(cluster.awaitLate(full, left), observerLag);
     }
 
     public Holds holds() {

@@ -35,6 +35,7 @@ final class Cluster {
 
     private static final int SHORTEST_PAUSE_MILLIS = 50;
     private static final int LONGEST_PAUSE_MILLIS = 2000;
+    private static final int LATE_POLL_MILLIS = 200;
     private static final int OTHERS_ASKED = 8;
     private static final String NO_CLUSTER =
             "no node that answers belongs to a cluster yet: create one with `lhstore init`";
@@ -200,6 +201,28 @@ final class Cluster {
         Answers answers = inspect(again, inspect);
         answers.failures.putAll(silent);
         return new Survey(layout, inspect, answers);
+    }
+
+    /** Gives the late nodes that long to answer, or until the table calls them down. Their answers join the survey. */
+    Survey awaitLate(Survey survey, long millis) {
+        if (millis <= 0) {
+            return survey;
+        }
+        Map<String, CompletableFuture<Response>> asked = new LinkedHashMap<>();
+        addresses(survey.late()).forEach(address -> asked.put(address, inspect(address, survey.asked(), millis)));
+        while (addresses(survey.late()).stream()
+                .map(asked::get)
+                .anyMatch(answer -> answer != null && !answer.isDone())) {
+            pause(LATE_POLL_MILLIS);
+            update(survey.layout(), firstWithTable(timeoutMillis()));
+        }
+        asked.forEach((address, answer) -> {
+            if (answer.isDone() && !answer.isCompletedExceptionally()) {
+                survey.answers().infos().put(address, answer.join().getInfo());
+                survey.answers().failures().remove(address);
+            }
+        });
+        return survey;
     }
 
     static List<String> addresses(List<Member> members) {

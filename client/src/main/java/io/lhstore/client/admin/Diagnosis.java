@@ -38,6 +38,7 @@ final class Diagnosis {
     private final Map<String, List<Integer>> outages = new LinkedHashMap<>();
     private final Map<String, List<Integer>> weaknesses = new LinkedHashMap<>();
     private final Set<Integer> stopping;
+    private final Set<Integer> late;
     private final Map<String, List<Integer>> objections = new LinkedHashMap<>();
     private int underReplicated;
     private int leaderless;
@@ -50,6 +51,7 @@ final class Diagnosis {
         this.stopping = stopping;
         this.survey = survey;
         this.layout = survey.layout();
+        this.late = survey.late().stream().map(Member::getId).collect(Collectors.toSet());
     }
 
     static Status of(Survey survey, Duration observerLag) {
@@ -300,6 +302,9 @@ final class Diagnosis {
                     + " without commits that only they held. Keep the other disks. If the old disks still exist, put"
                     + " them back, one node at a time. Otherwise see `lhstore recover`.";
         }
+        if (down.stream().anyMatch(late::contains)) {
+            return "no node that answered is the leader. It may be one that did not answer in time.";
+        }
         if (up < majority) {
             return "unavailable, with a majority of the replicas down. Start " + nodes(down) + "." + IF_GONE;
         }
@@ -328,6 +333,7 @@ final class Diagnosis {
     private Status.Node node(Member member) {
         NodeInfo answer = survey.info(member.getId());
         NodeInfo info = answer != null ? answer : NodeInfo.getDefaultInstance();
+        String silence = late.contains(member.getId()) ? Status.NO_ANSWER : "down";
         return new Status.Node(
                 member.getId(),
                 member.getAddress(),
@@ -336,7 +342,7 @@ final class Diagnosis {
                 member.getRole().name().toLowerCase(Locale.ROOT),
                 member.getState().name().toLowerCase(Locale.ROOT),
                 answer != null,
-                answer == null ? "down" : NodeTrouble.name(member, answer),
+                answer == null ? silence : NodeTrouble.name(member, answer),
                 answer != null ? info.getReplicaCount() : placedBuckets.getOrDefault(member.getId(), 0),
                 info.getLeaderCount(),
                 info.getBytes(),
@@ -360,6 +366,9 @@ final class Diagnosis {
             problems.add(name + " " + NodeTrouble.advice(node.trouble()));
         } else if (!node.up() && answer != null) {
             problems.add(name + " answers, but not as a member. If it has an empty disk, check its --join addresses.");
+        } else if (late.contains(node.id())) {
+            problems.add(name + " did not answer in time, but the control group does not call it down. It may be"
+                    + " overloaded, cut off from here, or have just stopped. Try again with a longer timeout.");
         } else if (!node.up() && leaderless > 0) {
             problems.add(name + " is down. Start it. Do not remove it while a group has no leader.");
         } else if (!node.up()) {

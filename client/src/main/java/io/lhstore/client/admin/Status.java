@@ -48,6 +48,9 @@ public record Status(
         int featureLevel,
         Map<String, Long> counters) {
 
+    /** The trouble of a node that the cluster does not call down. The counts of groups assume the worst of it. */
+    public static final String NO_ANSWER = "no answer";
+
     /** Requests that took one forward, took two, or were sent back because they needed a third. */
     public record Forwards(long one, long two, long refusedThird) {}
 
@@ -57,7 +60,7 @@ public record Status(
      * @param role any, control or relay
      * @param state what the placement table says: up, down or draining
      * @param up whether it answered just now
-     * @param trouble down, disk full, disk stuck, flapping, or slow with a cause in brackets; empty if there is none
+     * @param trouble down, {@link #NO_ANSWER}, disk full, disk stuck, flapping, or slow with a cause in brackets; empty if there is none
      * @param replicas of buckets; for a node that is not up, as the table has them
      * @param version the release that it runs, or last ran
      */

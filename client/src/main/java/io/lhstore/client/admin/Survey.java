@@ -39,6 +39,17 @@ record Survey(Layout layout, Request.Inspect asked, Cluster.Answers answers) {
         return same ? info : null;
     }
 
+    /** Those that did not answer, although the control group has a leader, which has not called them down. */
+    List<Member> late() {
+        boolean controlled =
+                infos().stream().anyMatch(info -> info.getLeadsList().contains(Groups.CONTROL));
+        return members(layout).stream()
+                .filter(member -> controlled
+                        && member.getState() == Member.State.UP
+                        && answers.failures().containsKey(member.getAddress()))
+                .toList();
+    }
+
     List<NodeInfo> infos() {
         return members(layout).stream()
                 .map(member -> info(member.getId()))

@@ -100,6 +100,25 @@ class DiagnosisTest {
     }
 
     @Test
+    void aSilentNodeIsNotCalledDownAgainstTheControlGroupsWord() {
+        nodes.remove(3);
+        Survey survey = new Survey(
+                layout, Cluster.FULL, new Cluster.Answers(survey().answers().infos(), Map.of("n3", "timed out")));
+
+        Status late = Diagnosis.of(survey, Admin.DEFAULT_OBSERVER_LAG);
+        assertThat(late.healthy()).isFalse();
+        assertThat(late.nodes().get(2).trouble()).isEqualTo(Status.NO_ANSWER);
+        assertThat(late.problems()).hasSize(2).allMatch(problem -> problem.contains("did not answer in time"));
+
+        layout.apply(layout.since(1).toBuilder()
+                .setVersion(2)
+                .addMembers(layout.member(3).toBuilder().setState(Member.State.DOWN))
+                .build());
+        Status down = Diagnosis.of(survey, Admin.DEFAULT_OBSERVER_LAG);
+        assertThat(down.nodes().get(2).trouble()).isEqualTo("down");
+    }
+
+    @Test
     void aStuckDiskIsUnhealthy() {
         nodes.get(2).getConditionBuilder().setDiskStuck(true);
 
