@@ -1,5 +1,7 @@
 # Storage for a real server's share
 
+The restart, direct reads and the regulators were [measured again](storage-measured-again.md), and [a tight disk](tight-disk.md) lifts the limit under "A full disk".
+
 ## The problem
 
 A server holds 200 GB, and the largest node of 0.1.0 had held 9. Several of its jobs took time or space in proportion to
