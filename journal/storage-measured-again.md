@@ -64,7 +64,7 @@ Those runs had the most compiling and compacting, on four cores that were 92% bu
 | Whole filters and indexes | 108, 118, 141 | 770 | Reads cost a fifth less. Not kept: they are ruinous once they outgrow the cache, and a table lives for long. |
 | Merging level 0 at 16 tables | 111, 110, 133 | 420 | The best lead. Not kept yet: it was not run beyond memory, where each lookup would ask eight more filters. |
 
-Universal compaction was again not run at size. Its one job would need 11 GB where the node of 32 GB has 6 to 9 free.
+PostgreSQL was again not run under the same cap, nor universal compaction at size. The latter's one job would need 11 GB where the node of 32 GB has 6 to 9 free.
 
 ## Each regulator alone
 
@@ -72,7 +72,9 @@ Universal compaction was again not run at size. Its one job would need 11 GB whe
 |---|---|---|---|
 | `LookAhead`, the writer's µs, stage of 37 MiB, quiet | 23 to 26 | 24 to 26 | |
 | The same, stage of 192 MiB, six runs at once, busy | 38.4, 38.5, 39.5 | 44.7, 45.4, 46.2 | Kept: a seventh of the writer, and 6% of storage. |
-REGULATORS
+| `CachedPages`, µs a commit in the reading threads and the loop, side by side, busy | 430, 400, 440 | 517, 495, 533 | Kept. |
+| `ThreadPriority`, p99 in ms, side by side, busy | 23.8, 24.4, 12.6 | 23.9, 30.8, 13.9 | Kept, for its gain on full cores in [tail.md](tail.md). It measures nothing, so it is no regulator. |
+| `CompactionRate`, p99 in ms, in turns, busy | 49, 87, 12,190 | 44, 80, 9,372 | **No gain shown.** The machine's load swamped it, and the node was small. It is still there, and needs a quiet disk. |
 
 `LookAhead` was deleted on the first row's evidence, and put back on the second's. A scaled-down benchmark also scales its tables down
 into the processor's cache.
@@ -84,4 +86,14 @@ healthy 40 s after its start, with no snapshot, and `verify` found no problem in
 
 ## An hour at 32 GB
 
-HOUR
+One node with 201 million keys in 900 buckets, on a disk of 1.34 times its live data, with 1,500 MiB of memory, at 1,200 commits a second. It
+had the new sizes of levels, but not yet the checkpoints by age. Busy, at a load of 30 to 130, with other work on its four cores.
+
+The node refused nothing, and the disk held 1.16 times the live data at most. Compactions wrote 1.7 times the tables' size, and the cleaner
+moved 8 GB. The row writer waited for a drain for 1 ms in all.
+
+**The limit on stalls was missed:** 329 of 3,600 seconds had a transaction of over 250 ms, the longest 6.7 s, and the generator dropped 1,060 that it
+could not start. They came with the machine's load: 4 such seconds in the first ten minutes, at a load near 40. No sync of the log took over
+136 ms, while a garbage collection, which needs only cores, took up to 763. So this run says little about stalls on a machine of its own.
+
+Before the hour, three starts after a kill served in 8 s each, and a node with a tenth of the data in 12 s at a higher load.

@@ -42,7 +42,7 @@ Single runs, with the disk in memory, a retention time of 10 s, and other heavy 
 | Also deleting at once | 4 of 4 | 4,160 |
 
 The node of 32 GB that had hung was started with the new code, and had no compaction pending after three and a half minutes. It took
-two pieces; smaller levels did the rest.
+two pieces; smaller levels did the rest. That was before old tables were deleted at once, and it counted as full for a moment.
 
 The price is more compaction on a tight disk: 17 GB in the first two imports, where 0.2.0 had written 3 when it
 stopped. With 12 GB free or more, a node of 4 GiB has the same sizes as before; with 25, any node.
