@@ -40,13 +40,16 @@ public class Recorder {
     public static void main(String[] args) throws Exception {
         name = args[2];
         out = new FileOutputStream(Path.of(args[1], name + ".rec").toFile());
-        Supplier<Store.Builder> builder = () -> Store.builder().addresses(args[0]).timeout(Duration.ofSeconds(30));
+        Supplier<Store.Builder> builder = () -> Store.builder().addresses(args[0]).timeout(Duration.ofSeconds(Long.getLong("timeout", 30)));
         stores = IntStream.range(0, 12).mapToObj(i -> switch (i) {
-            case 1, 4 -> builder.get().timeout(Duration.ofSeconds(1));
+            case 1 -> builder.get().timeout(Duration.ofSeconds(1));
+            case 4 -> builder.get().timeout(Duration.ofSeconds(1)).coordinated(true);
+            case 6 -> builder.get().timeout(Duration.ofSeconds(3)).coordinated(true);
+            case 7, 8 -> builder.get().coordinated(true);
             case 2, 5 -> builder.get().hints(false).frozenImage(true).timeout(Duration.ofSeconds(5));
             default -> builder.get();
         }).map(Store.Builder::connect).toArray(Store[]::new);
-        sleepers = ThreadLocal.withInitial(() -> builder.get().connect());
+        sleepers = ThreadLocal.withInitial(() -> builder.get().coordinated(random(2) == 0).connect());
         if (Boolean.getBoolean("define")) {
             stores[0].observers().define(OBSERVER, "o");
             System.exit(0);
@@ -115,6 +118,13 @@ public class Recorder {
                     later.schedule(() -> readAt(commit + random(2), asked, keys), delay, TimeUnit.MILLISECONDS);
                 }
                 return 40;
+            }
+            case "handed" -> {
+                // A commit is handed to a node only if it writes a key of its first read.
+                List<Key> keys = some(1 + random(4), () -> Key.of("r" + random(300), "c" + random(12)));
+                transact(stores[new int[] {4, 4, 6, 7}[random(4)]], tx -> get(tx, keys), Recorder::uniqueOrNone);
+                read(stores[1], view -> get(view, keys));
+                return 10;
             }
             case "aged" -> {
                 long asked = System.nanoTime();

@@ -11,7 +11,9 @@ upgrade (node by node, with faults), reopen (all nodes at once), long (transacti
 long-alone (the same with no other load, and no faults but killed workers), merges (as large, with many small values, so that large nodes merge),
 all (observers, holds, scans in parts and backups, through SIGTERM, two emptied disks and the usual faults),
 leases (that load, with leaders and oracles that are deposed and don't know it), all-power (that load, with the faults of power),
-emptied (that load, with two emptied disks again and again).
+emptied (that load, with two emptied disks again and again), handed (commits that nodes coordinate, with the usual faults and slow nodes),
+twins (two processes as one node), outage (two nodes stay down until clean-up goes on without their buckets).
+Except in upgrade and reopen, OLDER_BUILD only gives one recorder its client.
 MEMORY=2GiB,512MiB gives the nodes these sizes in turn. From 1 GiB on, a node has another collector and a longer log tail.
 """
 import json
@@ -33,25 +35,27 @@ old = sys.argv[6] if len(sys.argv) > 6 else new
 RETENTION = 10
 MEMORY = os.environ.get("MEMORY", "512MiB").split(",")
 JOBS = "mix=6 read=3 list=1 grow=1 churn=2 die=1 big=1 same=3 peek=2".split()
+HANDED = "handed=16 glance=2 race=2 hot=4 aged=1".split()
 SPECIAL_JOBS = {"large": ["huge=12"], "calm": ["hot=256"], "clocks": ["aged=4"], "deposed": ["sleeper=40", "mix=24"],
+                "handed": HANDED, "twins": [*HANDED, "sleeper=24"], "outage": ["handed=24", "mix=16", "die=4", "aged=1"],
                 "merges": ["bulk=6"], "lag": ["wide=1", "same=6", "churn=2"], "lag-large": ["wide=1", "huge=3"],
                 "long": ["long=1", "longdie=3", "longread=3", "scan=2"], "long-alone": ["longdie=1", "longread=1", "scan=1"]}
 VICTIM_JOBS = {"long": ["mix=6", "long=2"], "long-alone": ["long=1"]}.get(scenario, ["mix=6"])
-FEATURES = "glance=4 race=3 note=4 observe=1 sleeper=24 filter=1 aged=1 hot=4".split()
-HOLDS = [] if scenario == "leases" else ["hold=1"]  # They keep most old versions from being cleaned up.
+FEATURES = "handed=6 glance=4 race=3 note=4 observe=1 sleeper=24 filter=1 aged=1 hot=4".split()
+HOLDS = [] if scenario in ("leases", "outage") else ["hold=1"]  # They keep most old versions from being cleaned up.
 OBSERVED = scenario in ("all", "all-power", "leases", "emptied")
 POWER = scenario in ("power", "clocks", "all-power")
 if OBSERVED:
     JOBS = "mix=6 read=3 list=1 grow=2 churn=1 die=1 same=1 peek=1 note=2 observe=1".split()
     SPECIAL_JOBS[scenario], VICTIM_JOBS = FEATURES + ["parts=1"] * len(HOLDS), ["mix=4", "note=3", "observe=1"]
-NODES = range(1, 6)
-nodes, builds, recorders, tally, peak = {}, dict.fromkeys(NODES, old), {}, Counter(), Counter()
+NODES, TWIN = range(1, 6), 6
+nodes, builds, recorders, tally, peak = {}, dict.fromkeys(NODES, old if scenario in ("upgrade", "reopen") else new), {}, Counter(), Counter()
 backups = {}
 rng = random.Random(seed)
 
 
 def host(k): return f"127.0.1.{k}"
-def address(k): return f"{host(k)}:{16000 + k}"
+def address(k): return f"{host(k)}:{12500 + k}"
 def data(k): return folder / f"n{k}" / "data"
 def say(*words): print(f"{time.monotonic():.1f}", *words, flush=True)
 def ip(words): subprocess.run(["ip", *words.split()], check=True)
@@ -67,7 +71,7 @@ def cli(*words, check=True):
     return done.stdout
 
 
-def start(k):
+def start(k, *options):
     data(k).mkdir(parents=True, exist_ok=True)
     subprocess.run(["chown", "-R", str(5000 + k), data(k).parent], check=True)
     preload = [f"LD_PRELOAD={folder}/powercut.so", "POWERCUT_SKEW=1"] if POWER else []
@@ -77,8 +81,8 @@ def start(k):
         slow += ["--set", "lease-millis=5000", "--set", "down-millis=20000"]
     nodes[k] = subprocess.Popen(
         ["setpriv", f"--reuid={5000 + k}", "--inh-caps=+dac_override", "--ambient-caps=+dac_override",  # They share backups.
-         "env", *preload, f"{builds[k]}/bin/lhstore", "node", "--data", data(k),
-         "--listen", address(k), "--join", CLUSTER, "--memory", MEMORY[(k - 1) % len(MEMORY)], *slow], cwd=folder,
+         "env", *preload, f"{builds.get(k, new)}/bin/lhstore", "node", "--data", data(k),
+         "--listen", address(k), "--join", CLUSTER, "--memory", MEMORY[(k - 1) % len(MEMORY)], *slow, *options], cwd=folder,
         stdout=open(folder / f"n{k}.log", "a"), stderr=subprocess.STDOUT)
 
 
@@ -241,6 +245,60 @@ def old_disk(k):
     start(k)
 
 
+def twin(k):
+    """Clients reach only the older process. First the newer is heard by all, then the older and a witness are left to themselves."""
+    healthy()
+    if rng.random() < 0.6:
+        nodes[k].send_signal(signal.SIGSTOP)
+        shutil.copytree(data(k), data(TWIN))
+        nodes[k].send_signal(signal.SIGCONT)
+    witness = rng.choice(others(k))
+    rest = others(k, witness)
+    cut([k], [*rest, TWIN], True, lambda: (cut([k], [witness], True, lambda: (start(TWIN, "--advertise", address(k)), nap(14, 18))),
+                                           cut([witness], [*rest, TWIN], True, lambda: nap(4, 7))))
+    deadline = time.monotonic() + 30
+    while nodes[k].poll() is None and nodes[TWIN].poll() is None and time.monotonic() < deadline:
+        time.sleep(0.2)
+    older, newer = nodes[k].poll(), nodes[TWIN].poll()
+    say(f"exit codes: older {older}, newer {newer}")
+    nodes[TWIN].kill()
+    nodes.pop(TWIN).wait()
+    assert (older is None) != (newer is None), "exactly one of two processes must exit"
+    if newer is None:
+        shutil.rmtree(data(k))
+        data(TWIN).rename(data(k))
+        start(k)
+    shutil.rmtree(data(TWIN).parent)
+    healthy()
+
+
+def stutter(k):
+    """The node runs for a fifth of the time, so that it is slow and not down."""
+    for _ in range(80):
+        nodes[k].send_signal(signal.SIGSTOP)
+        time.sleep(0.12)
+        nodes[k].send_signal(signal.SIGCONT)
+        time.sleep(0.03)
+
+
+def outage(k):
+    """The oracle and the control group keep their quorums, and some buckets don't."""
+    def safe_point(): return json.loads(cli("status", "--json", check=False))["safePoint"]
+    healthy()
+    dead = [k, rng.choice(others(k))]
+    kill(*dead)
+    time.sleep(25)
+    stuck = safe_point()
+    time.sleep(85)
+    moved = safe_point()
+    say("safe point", stuck, moved, cli("status", check=False))
+    for node in dead:
+        start(node)
+    assert moved != stuck, "clean-up did not go on"
+    healthy()
+    time.sleep(25)
+
+
 def drain_and_undrain(k):
     node = next(n["id"] for n in healthy()["nodes"] if n["address"] == address(k))
     cli("node", "drain", node)
@@ -311,7 +369,7 @@ def set_up():
     Path("/proc/sys/net/ipv4/tcp_orphan_retries").write_text("1")  # Or a killed node's last frames arrive after a cut.
     ip("rule add pref 100 table local")
     ip("rule del pref 0")
-    for k in NODES:
+    for k in *NODES, TWIN:
         ip(f"route add local 127.0.1.0/24 dev lo src {host(k)} table {k}")
         ip(f"rule add pref 20 uidrange {5000 + k}-{5000 + k} table {k}")
     if POWER:
@@ -330,13 +388,18 @@ def load_with_faults():
         assert recorders.pop("define").wait(60) == 0
     if scenario != "long-alone":
         record("first", old, JOBS + ["scan=1", *HOLDS])
-    record("second", old if scenario == "reopen" else new, SPECIAL_JOBS.get(scenario, JOBS + ["hot=24", "aged=1"]))
+    record("second", old if scenario == "reopen" else new, SPECIAL_JOBS.get(scenario, JOBS + ["hot=24", "aged=1"]),
+           *["-Dtimeout=2"] * (scenario == "outage"))
     record("victim", new, VICTIM_JOBS)
     time.sleep(10)
     if scenario == "calm":
         time.sleep(seconds)
     elif scenario == "all":
         run_faults([*usual, terminate, terminate_oracle, wake_oracle_isolated, wipe_two, drain_and_undrain, kill_worker, back_up], seconds)
+    elif scenario == "handed":
+        run_faults([*usual, pause, stutter, terminate, wake_oracle_isolated], seconds)
+    elif scenario in ("twins", "outage"):
+        run_faults([twin if scenario == "twins" else outage], seconds)
     elif scenario == "emptied":
         run_faults([wipe_two], seconds)
     elif scenario == "all-power":
@@ -378,7 +441,7 @@ def closing_checks():
     record("last", new, ["drain=1" if OBSERVED else "scan=1"])
     assert recorders["last"].wait(150) == 0
     recorders.clear()
-    if not backups:
+    if not backups and scenario not in ("handed", "twins", "outage"):
         back_up(None)
     for thread in backups.values():
         thread.join(150)
@@ -397,8 +460,8 @@ def restore_backups():
     for place in list(backups)[-2:]:
         lhstore, home = f"{new}/bin/lhstore", folder / f"restored-{place.name}"
         try:
-            subprocess.run([lhstore, "cluster", "up", "--dir", home, "--nodes", "3", "--port", "16100", "--memory", "512MiB"], capture_output=True)
-            addresses = ",".join(f"127.0.0.1:{port}" for port in range(16100, 16103))
+            subprocess.run([lhstore, "cluster", "up", "--dir", home, "--nodes", "3", "--port", "12520", "--memory", "512MiB"], capture_output=True)
+            addresses = ",".join(f"127.0.0.1:{port}" for port in range(12520, 12523))
             restore, k = subprocess.Popen([lhstore, "restore", url(place), "--cluster", addresses]), rng.randint(1, 3)
             nap(1.5, 3)
             os.kill(int((home / f"node-{k}/pid").read_text()), signal.SIGKILL)
