@@ -376,7 +376,7 @@ def set_up():
         subprocess.run(["cc", "-shared", "-fPIC", "-O2", "-o", folder / "powercut.so", HERE.parent / "powercut.c"], check=True)
     for k in NODES:
         start(k)
-    cli("init", "--buckets", 1, "--bucket-size", "4MiB", "--retention", f"{RETENTION}s")
+    cli("init", "--buckets", 32 if scenario == "outage" else 1, "--bucket-size", "4MiB", "--retention", f"{RETENTION}s")
     healthy()
 
 
