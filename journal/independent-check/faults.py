@@ -283,18 +283,16 @@ def stutter(k):
 
 def outage(k):
     """The oracle and the control group keep their quorums, and some buckets don't."""
-    def safe_point(): return json.loads(cli("status", "--json", check=False))["safePoint"]
     healthy()
     dead = [k, rng.choice(others(k))]
     kill(*dead)
-    time.sleep(25)
-    stuck = safe_point()
-    time.sleep(85)
-    moved = safe_point()
-    say("safe point", stuck, moved, cli("status", check=False))
+    killed = time.time()
+    time.sleep(110)
+    passed = (json.loads(cli("status", "--json", check=False))["safePoint"] >> 20) / 1000 - killed
+    say(f"the safe point is {passed:.0f} s past the loss", cli("status", check=False))
     for node in dead:
         start(node)
-    assert moved != stuck, "clean-up did not go on"
+    assert passed > 20, "clean-up did not go on"
     healthy()
     time.sleep(25)
 
