@@ -59,7 +59,7 @@ The loaded round trip from six generators had medians of 6 to 34 ms, so twelve o
 - Of the locked rows, 44 split and 7 moved. None was wrong, and two owners lost their locks to expiry.
 - 120 workers died, and each left all or nothing. The third program met a conflict on a key of its own, we think after its locks had expired, and stopped.
 - The kill and the destruction each show as a few seconds of raised p50, to 350 and 530 ms at most.
-- 28 requests were refused for a third forward, all before the first fault that we gave. We did not trace them. Overloaded nodes were losing leaders by election then, which no fence covers.
+- 28 requests were refused for a third forward, all before any node was given a fault. We did not trace them. Overloaded nodes were losing leaders by election then, which no fence covers.
 
 What went wrong, as far as the counters show:
 
@@ -67,7 +67,7 @@ What went wrong, as far as the counters show:
    even without that. Twelve million requests were forwarded. The simulator models neither connections nor cold code.
 2. **The start delay winds up on a single weak node.** It holds only transactions whose *first* keys are there, which is a third of that node's requests and none of its work as a follower. So it
    grows by a second each second until the leaders have moved. Nodes asked for 16 to 34 s during the wake, and those transactions failed. At two minutes, 14 of 575 nodes still asked for over a second, for queues of
-   under 0.2 s. That is about the 1% of the later p99. A delay for one node should be bounded by what it can relieve; nothing was tried.
+   under 0.2 s. That probably makes the later p99. A delay for one node should be bounded by what it can relieve; nothing was tried.
 3. **Seven to nine generators never recovered**, and all the later drops are theirs. Most were near their CPU limit and sent up to 34,000 packets a second where the others sent 20,400. The extra are probably pings,
    renewals and resends, which a client sends more of the later it is. Two sent no more than the others, so that is not the whole cause.
 4. **About 30 transactions a second failed in the other generators too**, late in the run. We have only each generator's first failure, so the cause is unknown. The hottest score is drawn 11 times a second,

@@ -1,0 +1,109 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its day;
+the [manual](../README.md#manual) describes the product.
+
+## Transactions
+
+- [A shorter commit, still without clocks](short-commit.md)
+- [Reads without leases](reads-without-leases.md). Superseded by short-commit.md.
+- [Hot rows: turns against back-off](hot-rows.md)
+- [What grows while calls wait](bounded-waits.md)
+- [The safe point, as the control group sees it](safe-point.md). Partly superseded by clean-up-beside-a-lost-bucket.md.
+- [Clean-up beside a bucket that has no quorum](clean-up-beside-a-lost-bucket.md)
+- [Observers: where notifications live, and how work finds a worker](observers.md)
+
+## Replication
+
+- [What is replicated: one Raft group for each bucket](replication-unit.md)
+- [Consensus: our own Raft, and a log that is never read](consensus.md)
+- [Restarts: an old disk looks like a good one](restarts.md)
+- [Emptied disks must not outvote a history](lost-majorities.md)
+- [Urgent entries go to one follower](one-follower.md)
+- [Groups that rest](resting-groups.md)
+- [Stopping, dying and coming back](hand-over.md)
+- [Failover, and a node's return](failover.md)
+- [Tails on disk: temporary files, and not the shared log](tails-on-disk.md)
+
+## Placement and membership
+
+- [Control: edit a table, and let each group carry out its own entry](control.md)
+- [The balancer: a ring for peers, and moves that must lower a sum of squares](balancer.md)
+- [Leaders by headroom](headroom.md)
+- [Moves that settle](moves-that-settle.md)
+- [Slow and flapping nodes](slow-nodes.md). Partly superseded by headroom.md.
+- [The two-forward fence](two-forward-fence.md)
+- [Beyond a million buckets](table-pages.md)
+- [Founding a cluster at full size](founding-at-size.md)
+- [Who a node is, and whom it may join](identity.md)
+- [The feature level](feature-level.md)
+- [Full and stuck disks](bad-disks.md)
+
+## Recovery, backup and restore
+
+- [A recovery that the cluster carries out](recovery-plan.md)
+- [Generations of the cluster, and starts of a node](generations.md)
+- [A restore that the cluster owns](restore-job.md)
+- [A backup that is called whole is whole](backup-wholeness.md)
+- [Scans in parts, holds, backup and restore](backup.md). Its restore is superseded by restore-job.md.
+- [A backup is export's format, in checksummed parts](backup-format.md). Superseded by backup.md and backup-wholeness.md.
+- [Recovery from a lost majority](recovery.md). Mostly superseded by recovery-plan.md and clean-up-beside-a-lost-bucket.md.
+
+## Storage
+
+- [The layout of versions: stamps, a stage, and a value log](storage-layout.md)
+- [Halving what storage costs a commit](storage-cost.md)
+- [Storage for a real server's share](storage-at-size.md)
+- [Storage, measured again](storage-measured-again.md)
+- [A tight disk](tight-disk.md)
+- [The shared log: recycled segments, direct writes, and no names to sync](shared-log.md)
+- [Large values on a small node](large-values.md)
+- [The garbage collector and a node's memory](garbage-collector.md)
+
+## Speed and size
+
+- [A quarter of the user, and the whole](full-size.md)
+- [Admission: a queue that the node keeps at its clients](admission.md)
+- [One flush policy, and frames that nobody waits for](flush-policy.md)
+- [Serving 2,000 separate clients](crowd.md). Partly superseded by admission.md and flush-policy.md.
+- [Holding large answers back](answer-flow.md)
+- [Threads and sockets of a node](threads.md)
+- [The speed of the crawl, step by step](speed.md)
+- [The crawl's tail](tail.md)
+- [Scale: what grows with the cluster, and what stopped us](scale.md). Partly superseded by flush-policy.md and full-size.md.
+- [The baseline](baseline.md)
+- [Giving the peers their best](peers.md)
+
+## Clients and operators
+
+- [The client: one state machine, and how it reaches its threads](client.md)
+- [The Python client](python-client.md)
+- [The launcher and the commands](command-line.md)
+- [What an operator meets](operator-surprises.md)
+- [Modules, and a rule against cycles](layout.md)
+
+## Testing
+
+- [The simulator](simulator.md)
+- [What 50,000 seeds found after many changes at once](seeds-after-many-changes.md)
+- [Checking histories without a search](history-checker.md)
+- [The independent checks](independent-check.md)
+- [Tests on real processes](tests-on-real-processes.md)
+- [The load generator and its checks](load-generator.md)
+- [What the experiments found](experiments.md)
+- [Found by reading the node against the promises](bugs.md)
+
+## Designs that lost
+
+| patch | applies to |
+|---|---|
+| [admission-refusals.patch](admission-refusals.patch) | `d0c0d8d` |
+| [backup-packed-pages.patch](backup-packed-pages.patch) | `5bde250` |
+| [scale-pace.patch](scale-pace.patch) | `d1c0f9a` |
+| [scale-stalls.patch](scale-stalls.patch) | `bda95fc` |
+| [speed-low-priority.patch](speed-low-priority.patch) | `ccb1a46` |
+| [storage-at-size-universal.patch](storage-at-size-universal.patch) | `defbe4c` |
+| [storage-layout-blobs.patch](storage-layout-blobs.patch) | `020ec96` |
+| [tail-idle.patch](tail-idle.patch) | `d91bff0` |
+| [tail-pretouch.patch](tail-pretouch.patch) | `37bfffd` |
+| [threads.patch](threads.patch) | `dc02c45` |
