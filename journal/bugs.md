@@ -58,6 +58,13 @@ None of these gave a wrong answer. The rate is the share of seeds that failed in
 | Moves were given up as stuck in a run without faults. | The rate limit's allowance was capped at one part a tick, whatever rate was set: 100 MiB/s with the default sizes. | seed 22325, rerun as a seed that had once failed |
 | One transaction stopped all writers of a node until it timed out. | Its own locks exceeded `lock-bytes`, so it waited for memory that only it could free. It now goes on if the others hold little, up to 72 MiB, and beyond that it gets a conflict. With the defaults this takes a small node and keys of kilobytes. | seed 847 again, 1 in 4,000, after a change of timing |
 
+**One failed seed was the simulator's own fault.** In seed 214, in a trial that drew seven more thresholds, two new nodes never joined
+after a recovery. The only members in their `--join` were nodes 1 to 3. They were cut off from 2 and 3, and so was node 1, which
+could not get their joins to a leader. Node 1 was then removed, and 2 and 3 were destroyed. The one member left had started after them, so
+every address that they asked was dead or in no cluster. They answered "check --join", and rightly waited: an empty node joins only
+where its `--join` leads ([identity.md](identity.md)). The simulated operator now restarts such nodes with a current list. With that change
+alone, the run is the same up to the restart, and both join within 0.7 s of it.
+
 ## Found by reading the code against its libraries
 
 None was seen in a run, and none has a test.
