@@ -112,3 +112,9 @@ No answer was wrong. [restarts.md](restarts.md) has the two faults that stopped 
 | **With rows of 8 KiB, a 1 GiB node grew to 3.4 GiB**, and scans and the backup timed out, even with no load. Found when the check was repeated. | A key longer than a block gets a block, an index partition and an entry in the pinned top index all to itself, and the comparator for timestamps never shortens it. So every key was in memory. Large blocks for everybody would slow reads beyond memory, and hashing long rows would change the format. `BlockSizes` now follows the length of the keys in the indexes: 30,000 such keys take 3.9 MB of cache, and not 241. The Java binding has no setter for this, so it calls a private constructor, which a test pins. |
 | A full tail of 1 GiB took 2.5 GB of heap, with values of one byte. | Only encoded bytes were counted. Each entry now counts 96 bytes more. |
 | Freed value files kept 361 MiB for 10 MiB of data. | Spares were counted as if all had today's file size. They are now counted in bytes. |
+
+## A restore that waited for a writer that waited for it
+
+Seed 10488, with no fault: a restore stayed in its first phase for 30 s. A transaction had locked a key in one bucket, and its other prewrite was sent back by a bucket
+that had closed. It retried and renewed until its deadline, while the first bucket waited for the lock to go. A closed bucket now refuses renewals too, so the lock expires.
+To answer the prewrite with a conflict would have been quicker, but a `put` during a restore would then name a conflict as its cause.

@@ -71,6 +71,22 @@ class RestoreFaultsTest extends Script {
     }
 
     @Test
+    void aWriterThatIsHalfShutOutDoesNotHoldTheRestoreUp() {
+        start(3, 2);
+        Hold<Request> late = hold(Request.class, prewriteOf(b));
+        var _ = write(client(), "written", a, b);
+        until("one key is locked", () -> locks() == 1);
+        long began = world.now();
+        submit();
+        seconds(1);
+        late.release();
+
+        reach(job -> job.getRestore().getPhase() == Phase.LOADING);
+        assertThat(world.now() - began).isLessThan(5000 * MILLI);
+        assertThat(locks()).isZero();
+    }
+
+    @Test
     void bucketsThatSplitOffAreClosedToo() {
         start(3, 1);
         ClusterJob job = loading();

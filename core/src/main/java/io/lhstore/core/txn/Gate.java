@@ -41,7 +41,9 @@ final class Gate {
         boolean reads = request.hasAskBacklog()
                 ? request.getAskBacklog().getList()
                 : Operation.of(request).stage() == Operation.Stage.READ;
-        if (closed && (reads || request.hasPrewrite())) {
+        // A writer that is shut out here may hold a lock elsewhere, which a restore waits for. So its locks must
+        // expire.
+        if (closed && (reads || request.hasPrewrite() || request.hasRenew())) {
             call.reply(Code.RETRY, Groups.name(bucket) + reason());
             return true;
         }
