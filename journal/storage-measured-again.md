@@ -89,6 +89,7 @@ healthy 40 s after its start, with no snapshot, and `verify` found no problem in
 One node with 201 million keys in 900 buckets, on a disk of 1.34 times its live data, with 1,500 MiB of memory, at 1,200 commits a second. It
 had the new sizes of levels, but not yet the checkpoints by age. Busy, at a load of 30 to 130, with other work on its four cores.
 
+No answer was wrong, the closing audit included, and no transaction failed. A commit took 1,458 µs of CPU and 3.9 disk reads, and wrote 13 KB.
 The node refused nothing, and the disk held 1.16 times the live data at most. Compactions wrote 1.7 times the tables' size, and the cleaner
 moved 8 GB. The row writer waited for a drain for 1 ms in all.
 
@@ -96,4 +97,4 @@ moved 8 GB. The row writer waited for a drain for 1 ms in all.
 could not start. They came with the machine's load: 4 such seconds in the first ten minutes, at a load near 40. No sync of the log took over
 136 ms, while a garbage collection, which needs only cores, took up to 763. So this run says little about stalls on a machine of its own.
 
-Before the hour, three starts after a kill served in 8 s each, and a node with a tenth of the data in 12 s at a higher load.
+Before the hour, three starts after a kill served in 8 s each, and one after it in 9, and a node with a tenth of the data in 12 s at a higher load.

@@ -49,8 +49,8 @@ stopped. With 12 GB free or more, a node of 4 GiB has the same sizes as before; 
 
 ## Limits
 
-A table can't be rewritten with less room than its size. One of 64 MiB needs about 170 MiB free, which a reserve of the default size
-has on any disk from 3 GiB on. History within the retention time needs room as before.
+A table can't be rewritten with less room than its size. One of 64 MiB needs about 170 MiB free beyond a stage, which a reserve of the default size
+has on any disk from 4 GiB on. Without the stage set aside, jobs that each took half of what was left came within 1.5 MB of a full disk in the test. History within the retention time needs room as before.
 
 ## Two faults found by reading RocksDB
 

@@ -145,11 +145,18 @@ class TightDiskTest {
         int count = 110_000;
         write(0, count, 0);
         rows.flush();
-        collectUntil(() -> rows.metrics().get("rows_compaction_pending_bytes") == 0);
-        write(1, count / 4, 1);
-        rows.flush();
-        collectUntil(() -> used() - rows.metrics().get("rows_table_file_bytes") < MIB
-                && rows.metrics().get("rows_compaction_pending_bytes") == 0);
+        while (rows.metrics().get("rows_level0_tables") > 1) {
+            if (rows.metrics().get("rows_compaction_pending_bytes") == 0) {
+                write(0, 1, 0);
+                rows.flush();
+            }
+            Thread.sleep(20);
+        }
+        // Too few tables to be merged, and more bytes than there will be room to merge.
+        for (int table = 0; table < 6; table++) {
+            write(1 + table * 6 * BATCH, 1 + (table + 1) * 6 * BATCH, 1);
+            rows.flush();
+        }
         long before = usedOnceQuiet();
         capacity = before + 22 * MIB;
 

@@ -140,9 +140,9 @@ public final class Tuning implements AutoCloseable {
         files.setMaxTrashDBRatio((double) freeBytes / FREE_PER_UNDELETED / (double) (files.getTotalSize() + 1));
     }
 
-    /** The rest is for flushes. Compactions always get a share, since they are what frees space. */
+    /** The rest is for flushes. Compactions get a share until one flush is left, since they free space. */
     long roomForCompactions(long freeBytes) {
-        return Math.max(freeBytes - 2L * stageBytes, freeBytes / 2);
+        return Math.max(freeBytes - 2L * stageBytes, Math.max(0, freeBytes - stageBytes) / 2);
     }
 
     /** RocksDB can lower its threads' priority only all the way, but they inherit that of the one that starts them. */
