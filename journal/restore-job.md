@@ -43,7 +43,7 @@ resolved. A late prewrite would then pass. So dropping the rows raises the horiz
 
 The price is that a recovery can take pages from a bucket whose files count as done. A bucket that was rebuilt after the restore's timestamp says so,
 and the job starts over with a new *round*. If other buckets have opened by then, that one awaits a refill. A file that fails its checksum while it is
-loaded starts the job over too, since its pages are in the buckets already.
+loaded starts the job over too, so that the backup is checked again.
 
 The record, its carrier and its rounds (`Jobs`, `Carrier`) know nothing of restores (`RestorePhases`, `RestoreWork`).
 
@@ -84,7 +84,16 @@ Three smaller things were found. None has been timed on separate machines.
 - The balancer moved 11 to 19 replicas during the runs, on sizes that showed only which files had come first. It now waits for the end.
 - A page is decoded into an object for each key, and encoded again, four times on its way to the log. That is still so. It is about 5% of the samples.
 
-## Not covered
+## Loading only verified bytes
 
-A file that is sound at the check, wrong when it is loaded and sound again at the next try, and whose first reader dies before the end, can leave a key
-that the backup does not have. A checksum for each page in the file would close that.
+A file's checksum is known only at its end. So a file that was sound at the check, wrong when loaded and sound again at the next try could leave a key
+that the backup does not have, if its first reader died before the end.
+
+| option | verdict |
+|---|---|
+| A checksum for each page in the file | It would cost no reading, but formats 1 and 2 have none. |
+| Verify a copy in memory or on the disk, and load that | A file has no bound on its size. |
+| Start over whenever a reader dies | One dead node would cost the whole restore. |
+| The loader reads the file twice | Chosen. The first pass checks the SHA-256 and notes a CRC-32C for each MiB. The second parses a MiB only once it has that CRC. |
+
+A restore thus reads each file three times, and not twice. The times above are from before this, and its cost has not been measured.

@@ -48,10 +48,10 @@ final class PartLoader implements PartReader.Sink {
 
     void load(Archive archive) throws IOException {
         try {
-            PartReader.read(archive, read, this);
+            PartReader.readVerified(archive, read, tally, this);
             endPage(0);
         } catch (DamagedBackupException | RefusedException e) {
-            // The file has changed since it was checked, and some of what it has now may be in the buckets.
+            // The file has changed since it was checked, so the backup must be checked again.
             store.admin()
                     .restores()
                     .order(JobOrder.newBuilder().setRound(round).setStartOver(String.valueOf(e.getMessage())));

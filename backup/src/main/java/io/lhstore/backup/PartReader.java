@@ -62,7 +62,13 @@ final class PartReader {
      * @return the file's name, checksum, keys, bytes and gaps
      */
     static ErrandState read(Archive archive, Errand.Read read, Sink sink) throws IOException {
-        return new PartReader(read, sink).readFrom(archive);
+        return new PartReader(read, sink).readFrom(archive, archive.read(read.getFile()));
+    }
+
+    /** The sink gets nothing from damaged bytes, so it may act at once. The price is a second reading of the file. */
+    static void readVerified(Archive archive, Errand.Read read, Tally tally, Sink sink) throws IOException {
+        new PartReader(read, sink)
+                .readFrom(archive, new VerifiedStream(archive, read.getFile(), read.getSha256(), tally));
     }
 
     /** Reads it for nothing but the errand's result. */
@@ -71,10 +77,10 @@ final class PartReader {
         tally.update(state -> state.mergeFrom(found));
     }
 
-    private ErrandState readFrom(Archive archive) throws IOException {
+    private ErrandState readFrom(Archive archive, InputStream file) throws IOException {
         MessageDigest digest = Contents.digest("SHA-256");
         String flaw;
-        try (InputStream in = new DigestInputStream(archive.read(read.getFile()), digest)) {
+        try (InputStream in = new DigestInputStream(file, digest)) {
             try {
                 flaw = PartFile.isFormat1(read.getFile()) ? readLines(in) : readFields(in);
             } catch (InvalidProtocolBufferException | JsonProcessingException | ZipException | EOFException e) {
