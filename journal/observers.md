@@ -108,6 +108,10 @@ at the drop stayed in their rows for ever: 100 of 200 acknowledged ones were cou
 Users may disagree about the number of queues, so the largest is recorded in a row. An adder that finds it too small raises it in the same
 transaction as its addition. It must not believe its own uncommitted write, hence the writer's timestamp in the value.
 
+That left a hole. A worker lives through a drop, so after a plain `observers().define(name)` nothing looked at the queues: `awaitIdle` returned, and
+the count stayed short. Now that call looks too, for every observer without a prefix, at the price of one read and four listings. A periodic look by
+each worker would have kept combiners out of `define`, but `awaitIdle` could still return before it. A 0.2.0 client's `define` does not look.
+
 ## A deadline for a run
 
 A worker renewed the ticket of a hung run for ever. The worker now ends the run, and not the node: only the worker can also give up the

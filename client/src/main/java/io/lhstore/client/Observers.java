@@ -38,7 +38,10 @@ public interface Observers {
     /** As {@link #define(String, byte[])}, from UTF-8. */
     void define(String name, String columnPrefix);
 
-    /** Defines an observer that only {@link Transaction#trigger} notifies. */
+    /**
+     * Defines an observer that only {@link Transaction#trigger} notifies. If a combiner of this name has additions
+     * queued, the observer is notified of them.
+     */
     void define(String name);
 
     /** Removes the observer, if there is one, and its pending notifications. */

@@ -269,6 +269,30 @@ class ObserversTest {
     }
 
     @Test
+    void aRunningCombinerFoldsWhatWasQueuedOnceItsObserverIsDefinedAgain() {
+        Combiner combiner = new Combiner(store, "again");
+        Key key = Key.of("counted-again");
+        AtomicBoolean held = new AtomicBoolean(true);
+        combiner.define();
+
+        try (var worker = combiner.run(4, (tx, changes) -> {
+            if (held.get()) {
+                throw new IllegalStateException("not before the drop");
+            }
+        })) {
+            write(tx -> combiner.add(tx, key, 7));
+            observers.drop("again");
+            observers.define("again");
+            held.set(false);
+            observers.awaitIdle(PATIENCE);
+
+            try (Snapshot snapshot = store.snapshot()) {
+                assertThat(combiner.get(snapshot, key)).isEqualTo(7);
+            }
+        }
+    }
+
+    @Test
     void aHungRunLosesItsKeyAndItsTransactionAtTheDeadline() {
         observers.define("count", "body");
         Key key = Key.of("hung", "body");

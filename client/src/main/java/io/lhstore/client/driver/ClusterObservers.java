@@ -82,6 +82,11 @@ public final class ClusterObservers implements Observers {
     @Override
     public void define(String name) {
         define(ObserverDefinition.newBuilder().setName(checked(name)).build());
+        // It may be a combiner's that was dropped, whose running workers would never hear of what is still queued.
+        BlockingTransaction.transact(lanes.next(), transaction -> {
+            new CombinerQueues(name).notifyOfQueued(transaction, CombinerQueues.DEFAULT);
+            return transaction;
+        });
     }
 
     private void define(ObserverDefinition wanted) {

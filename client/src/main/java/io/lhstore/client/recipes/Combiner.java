@@ -8,6 +8,7 @@ import io.lhstore.client.Observers;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
+import io.lhstore.client.driver.CombinerQueues;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Timestamps;
 import java.io.ByteArrayOutputStream;
@@ -41,8 +42,6 @@ import java.util.concurrent.locks.ReentrantLock;
  * }</pre>
  */
 public final class Combiner {
-    private static final int DEFAULT_QUEUES = 4;
-
     /** One notification covers the additions to a queue that started in such a time, so a fold never lists older ones. */
     private static final long SLOT = Timestamps.ofMillis(1000);
 
@@ -58,19 +57,17 @@ public final class Combiner {
         void changed(Transaction transaction, List<Change> changes);
     }
 
-    /** The most queues that anybody has used, and the start of the transaction that said so. */
-    private record Width(int queues, long writer) {}
-
     private final Store store;
     private final String name;
     private final int queues;
+    private final CombinerQueues rows;
 
     /** Set once a committed transaction is known to have recorded that there are as many queues as this one uses. */
     private volatile boolean recorded;
 
     /** With 4 queues. The name is that of its observer. */
     public Combiner(Store store, String name) {
-        this(store, name, DEFAULT_QUEUES);
+        this(store, name, CombinerQueues.DEFAULT);
     }
 
     /**
@@ -84,6 +81,7 @@ public final class Combiner {
         this.store = store;
         this.name = name;
         this.queues = queues;
+        rows = new CombinerQueues(name);
     }
 
     /**
@@ -152,50 +150,29 @@ public final class Combiner {
         });
     }
 
-    /** To drop an observer drops its notifications, but not the queues. With no slot in it, a notice is for a whole queue. */
+    /** To drop an observer drops its notifications, but not the queues. */
     private void notifyOfQueued() {
         store.transact(transaction -> {
-            int widest = Math.max(queues, width(transaction).queues());
-            for (int queue = 0; queue < widest; queue++) {
-                Key whole = Key.of(row(queue));
-                if (transaction.list(whole.row(), whole.column()).iterator().hasNext()) {
-                    transaction.trigger(name, whole);
-                }
-            }
+            rows.notifyOfQueued(transaction, queues);
             return null;
         });
     }
 
     /** So that a user with fewer queues can find them all. */
     private void recordWidth(Transaction transaction) {
-        if (recorded || queues <= DEFAULT_QUEUES) {
+        if (recorded || queues <= CombinerQueues.DEFAULT) {
             return;
         }
-        Width width = width(transaction);
+        CombinerQueues.Width width = rows.width(transaction);
         if (width.queues() < queues) {
-            transaction.put(widthKey(), (queues + " " + transaction.timestamp()).getBytes(UTF_8));
+            rows.widen(transaction, queues);
         } else if (width.writer() != transaction.timestamp()) {
             recorded = true;
         }
     }
 
-    private Width width(Snapshot snapshot) {
-        return snapshot.get(widthKey())
-                .map(value -> new String(value, UTF_8).split(" ", 2))
-                .map(fields -> new Width(Integer.parseInt(fields[0]), Long.parseLong(fields[1])))
-                .orElse(new Width(DEFAULT_QUEUES, 0));
-    }
-
-    private Key widthKey() {
-        return Key.of("combiner:" + name + ":queues");
-    }
-
-    private byte[] row(int queue) {
-        return ("combiner:" + name + ":" + queue).getBytes(UTF_8);
-    }
-
     private void enqueue(Transaction transaction, int queue, byte[] record) {
-        byte[] row = row(queue);
+        byte[] row = rows.row(queue);
         long start = transaction.timestamp();
         // No two transactions share a start, and no two records of one transaction share a number.
         ByteBuffer column = ByteBuffer.allocate(3 * Long.BYTES)
