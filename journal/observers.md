@@ -111,6 +111,7 @@ transaction as its addition. It must not believe its own uncommitted write, henc
 That left a hole. A worker lives through a drop, so after a plain `observers().define(name)` nothing looked at the queues: `awaitIdle` returned, and
 the count stayed short. Now that call looks too, for every observer without a prefix, at the price of one read and four listings. A periodic look by
 each worker would have kept combiners out of `define`, but `awaitIdle` could still return before it. A 0.2.0 client's `define` does not look.
+Nor does one during a whole restore, which would otherwise time out for every worker that is started early. A combiner's `run` waits for the restore, and then looks.
 
 ## A deadline for a run
 
