@@ -1,5 +1,6 @@
 package io.lhstore.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +19,7 @@ import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 
 class PartReaderTest {
@@ -49,18 +51,45 @@ class PartReaderTest {
         }
     }
 
+    @Test
+    void soItIsInFormat1() throws IOException {
+        byte[] sound = line("right");
+        Errand.Read read = Errand.Read.newBuilder()
+                .setFile("part-000000.jsonl.gz")
+                .setSha256(HexFormat.of().formatHex(Contents.digest("SHA-256").digest(sound)))
+                .build();
+        Archive archive = serving(sound, line("wrong"), sound, sound);
+
+        assertThatThrownBy(() -> PartReader.readVerified(archive, read, new Tally(), loaded::add))
+                .isInstanceOf(DamagedBackupException.class);
+        assertThat(loaded).isEmpty();
+        PartReader.readVerified(archive, read, new Tally(), loaded::add);
+        assertThat(loaded).hasSize(1);
+    }
+
+    private static byte[] line(String row) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (GZIPOutputStream out = new GZIPOutputStream(bytes)) {
+            out.write(("{\"row\":\"" + row + "\",\"value\":\"v\"}\n").getBytes(UTF_8));
+        }
+        return bytes.toByteArray();
+    }
+
     private void load(byte[]... readings) throws IOException {
-        Iterator<byte[]> next = List.of(readings).iterator();
-        Archive archive = (Archive) Proxy.newProxyInstance(
-                Archive.class.getClassLoader(),
-                new Class<?>[] {Archive.class},
-                (_, method, _) -> method.getName().equals("read") ? new ByteArrayInputStream(next.next()) : "archive");
         Errand.Read read = Errand.Read.newBuilder()
                 .setFile(PartFile.name(LABEL, 0))
                 .setLabel(LABEL)
                 .setSha256(HexFormat.of().formatHex(Contents.digest("SHA-256").digest(file(entries))))
                 .build();
-        PartReader.readVerified(archive, read, new Tally(), loaded::add);
+        PartReader.readVerified(serving(readings), read, new Tally(), loaded::add);
+    }
+
+    private static Archive serving(byte[]... readings) {
+        Iterator<byte[]> next = List.of(readings).iterator();
+        return (Archive) Proxy.newProxyInstance(
+                Archive.class.getClassLoader(),
+                new Class<?>[] {Archive.class},
+                (_, method, _) -> method.getName().equals("read") ? new ByteArrayInputStream(next.next()) : "archive");
     }
 
     private static Response.Entry entry(String key) {

@@ -44,7 +44,8 @@ class RestoreTest {
             assertThat(status.out()).contains("a restore from", "only while its command runs");
             cli.run("put", "key", "value", "--timeout", "2s").fails(3, "until its restore is whole");
             store.observers().define("early");
-            assertThat(store.observers().definitions()).anyMatch(defined -> defined.name().equals("early"));
+            assertThat(store.observers().definitions())
+                    .anyMatch(defined -> defined.name().equals("early"));
             cli.run("backup", "half").fails(2, "unfinished restore");
             cli.run("restore", "other").fails(2, "--abandon");
             cli.run("restore", "saved", "--abandon").fails(2, "by itself");
