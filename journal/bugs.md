@@ -118,3 +118,17 @@ No answer was wrong. [restarts.md](restarts.md) has the two faults that stopped 
 Seed 10488, with no fault: a restore stayed in its first phase for 30 s. A transaction had locked a key in one bucket, and its other prewrite was sent back by a bucket
 that had closed. It retried and renewed until its deadline, while the first bucket waited for the lock to go. A closed bucket now refuses renewals too, so the lock expires.
 To answer the prewrite with a conflict would have been quicker, but a `put` during a restore would then name a conflict as its cause.
+
+## Seeds that still fail
+
+Of seeds 20000 to 28999, on the commit "Order the manual by reader, and index the journal", five fail. None shows a wrong answer, and none is fixed.
+
+| seed | fails with | what the trace shows |
+|---|---|---|
+| 24688 | Bucket 142 is still changing after 60 s | The file grew from 33 to 407 buckets in six seconds. Leaders and replicas were still moving, about eleven table versions a second, and this bucket's leader moved away and back. |
+| 24820 | The auditor is still waiting after 60 s | 432 buckets of 2 bytes. It was getting answers to the end, while the table went on changing, 290 s after the last fault. |
+| 26040 | Bucket 0 has the wrong number of replicas | After two recoveries in a row, a bucket's only replica is on a draining node. Three sound nodes are up, and it gets no others. Not traced further. |
+| 27963 | The oracle lost its leader in a run without faults | Not traced. |
+| 28594 | A recovery stands still while it asks every node for its highest timestamp | Not traced. |
+
+The first two say that the balancer does not always settle a large file. The third and the last are outages after a recovery.
