@@ -23,7 +23,7 @@ record Cli(Path folder, String addresses) {
         /** Asserts the exit code, and that the error, after any progress, is one line with these parts. */
         void fails(int expected, String... parts) {
             assertThat(code).as(out + err).isEqualTo(expected);
-            assertThat(err.replaceAll("(?m)^.* parts \\.\\.\\.\\n", ""))
+            assertThat(err.replaceAll("(?m)^(?!lhstore: ).* \\.\\.\\.\\n", ""))
                     .hasLineCount(1)
                     .startsWith("lhstore: ")
                     .doesNotContain("Exception");
