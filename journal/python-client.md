@@ -35,3 +35,19 @@ the safe point themselves. It now polls, with bare requests, a timestamp just be
 
 Generations are tested through a relay that rewrites frames. One run by hand through a real `recover` agreed: the open snapshot was too old, the commit in flight
 was unknown and then settled, and the same store went on.
+
+Twenty rounds of the mixed test, each with a killed node and a killed Python worker, took the file from 2 to 214 buckets. The checker found nothing in 61,569 commits and 190,546 reads.
+
+## Speed
+
+[The manual](../docs/python.md#speed) has the comparison with psycopg. Its three rounds gave 2.2, 2.0 and 2.8 times a PostgreSQL transaction, and 0.65, 0.45 and 0.79 times a single `UPDATE`.
+No quiet machine was to be had: that one's virtual CPUs waited 567 s for their host while they ran for 675 s. Single pairs on another overloaded machine were worse:
+
+| lhstore's nodes | lhstore | PostgreSQL transaction | ratio | client CPU, µs |
+|---|---|---|---|---|
+| cold, on four shared cores, with PostgreSQL on any core | 1,245 | 2,167 | 0.57 | 200 and 459 |
+| nearly cold, everything on four shared cores | 1,444 | 1,939 | 0.74 | 195 and 499 |
+| warm, both systems' servers on three shared cores | 3,112 | 2,433 | 1.28 | 110 and 396 |
+
+In all of them psycopg used most of a core, and lhstore's client under half of one: with 64 in flight, its rate is set by the cluster's latency. The client's profile is flat, with no function above 6% of its work, so it was
+not tuned. It takes two requests an update, and all those of one turn of the loop share a frame and a system call.
