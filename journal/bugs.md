@@ -129,6 +129,6 @@ Of seeds 20000 to 28999, on the commit "Order the manual by reader, and index th
 | 24820 | The auditor is still waiting after 60 s | 432 buckets of 2 bytes. It was getting answers to the end, while the table went on changing, 290 s after the last fault. |
 | 26040 | Bucket 0 has the wrong number of replicas | After two recoveries in a row, a bucket's only replica is on a draining node. Three sound nodes are up, and it gets no others. Not traced further. |
 | 27963 | The oracle lost its leader in a run without faults | Not traced. |
-| 28594 | A recovery stands still while it asks every node for its highest timestamp | Not traced. |
+| 28594 | A recovery stands still while it asks every node for its highest timestamp | The seed draws a `request-limit` of 15, and the control leader sheds every report as overloaded. We think that its own questions to the lost oracle fill that limit. Reports should not be shed. |
 
 The first two say that the balancer does not always settle a large file. The third and the last are outages after a recovery.
