@@ -65,3 +65,9 @@ threads' work, while the steps are now the loop's. Running the engine on the soc
 
 On 24 separate machines of 4 cores, with 400 clients at 6,000 a second, one run each, the median generator had a p50 of 31 ms and a p99 of 63 ms direct, against 43 and 81 ms coordinated. So the crossover is below 24 nodes, and
 far below what counting frames gave. No smaller cluster of separate machines was measured. The client's limit of six nodes, and its others, are cautious choices and not measured crossovers.
+
+## The decision
+
+The Java client stays direct by default. We first switched it on the closed-loop figures, which was too early: the search within 50 ms did not confirm them, and coordination
+costs a hop and lets an unknown commit take effect later. Thin clients need the coordinator anyway. The rule by which a client would choose (`Options.Path.CHOSEN`) runs in the seeds, and no public
+setting selects it.

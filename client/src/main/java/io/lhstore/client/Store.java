@@ -201,7 +201,7 @@ public final class Store implements AutoCloseable {
             return this;
         }
 
-        /** For experiments: whether a node coordinates every transaction that it can, or none. By default the store chooses. */
+        /** For experiments: whether a node coordinates every transaction that it can, or none. The default is none. */
         public Builder coordinated(boolean coordinated) {
             this.path = coordinated ? Options.Path.COORDINATED : Options.Path.DIRECT;
             return this;
