@@ -54,10 +54,20 @@ stall in mid-commit. `run.py` plays the operator, and takes the ranges, times an
 Each run also falsifies its record in five ways, and fails if one goes unnoticed. The judge was wrong once: it took the time at which a paused client
 learned of a commit for the time of the commit.
 
+| commit | seeds | commits | values and absences checked | acknowledged writes lost, all as reported | violations |
+|---|---|--:|--:|--:|--:|
+| c904a34 | 3 | 9,678 | 93,064 | 3,062 | 0 |
+| 4100f07 | 4, 5 | 17,011 | 177,780 | 4,803 | 0 |
+| b734610 | 6 | 9,962 | 104,448 | 2,316 | 0 |
+
+Two runs before those ended early, on faults of `run.py`. The machine was shared, at a load of 50 to 110.
+
 The record has no observers, S3, TLS, five replicas, coordinated commits or rival generations. Those were only read.
 
 ## What remains
 
 - The period in doubt is by the clocks of the bucket's leaders, so one that ran ahead makes it too short.
+- With three of five nodes frozen and named as lost, `recover --accept-loss --backup` once gave up with "no answer" from one of them, in four tries under that load.
+  The cause was not traced.
 - A refill can't tell whose backup of format 1 it is given.
 - The table keeps only the last recovery's report. If a command is killed, and a later recovery begins after its job has ended, nobody has seen that list.
