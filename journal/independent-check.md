@@ -3,7 +3,7 @@
 The first was of 0.1.0. [The second](#the-second-check) was of the changes since, and of the upgrade.
 [The third](#the-third-check) was of the changes to the cache, the catch-up and the limits on memory, and was
 [repeated](#the-repeat-on-81f625f) after its fixes, and again on [285a2e7](#the-repeat-on-285a2e7) and [308c7c8](#the-repeat-on-308c7c8).
-[The fourth](#the-fourth-check) was of 0.2.0.
+[The fourth](#the-fourth-check) was of 0.2.0. [The fifth](#the-fifth-check) was of 0.3.0.
 
 A model that wrote none of the system checked it from outside, through the public client and commands, and by reading
 `raft`, `core`, `storage` and the client against the design's rules. Except where it says otherwise, runs were on one
@@ -520,3 +520,73 @@ Every changed or deleted line of an older test was read. All were outdated, and 
 # The check of recovery, restore and backup
 
 It was of 0.3.0, and has [a page of its own](independent-check/recovery/README.md), with its tools. It found eight faults, of which four could give wrong answers. All are fixed.
+
+# The fifth check
+
+A model that wrote none of the system checked 0.3.0 from outside, with the tools of [the fourth check](#the-fourth-check). No complete record shows a wrong answer, or a
+lost commit or notification. The last build checked was b734610. The runs were short and the machine was crowded, so this check is much smaller than the fourth.
+
+## How it was done
+
+A third of each new recorder's `Store`s leave their commits to a node, some with timeouts of 1 and 3 s, so that the client and the node work on one commit at once.
+One recorder has the 0.2.0 client. A run of the three new scenarios takes under five minutes.
+
+```sh
+# As root. NEW and OLD are unpacked release archives. On few cores, JAVA_TOOL_OPTIONS=-XX:TieredStopAtLevel=1 leaves more time for the load.
+unshare --net journal/independent-check/faults.py /var/tmp/run handed 150 1 $NEW $OLD   # or twins 60, outage 10
+```
+
+| promise | how it was checked |
+|---|---|
+| P1 to P7, also for coordinated commits | `handed`: kills of one, two and all nodes, pauses, cuts one way and both, emptied and old disks, killed workers. Unknown commits are settled through a direct `Store`. |
+| Longer leases, rarer heartbeats, the flush policy, start delays and leaders by headroom cost no right answer | They were at their defaults, except in `leases`. Starved nodes asked for start delays of up to 4.8 s, one gave up leaders as overloaded, and `stutter` lets a node run for a fifth of the time. What they gain was not checked. |
+| Of two processes as one node only one counts | `twins`: the newer has a copy of the disk or none. Then the older, which alone clients reach, is left with one witness. In all five cases the older exited and the newer went on. |
+| Clean-up goes on beside lost buckets, and changes no answer | `outage`: two of five nodes stay down for 110 s and return. The safe point must pass the loss by 20 s. |
+| An upgrade node by node | `bin/upgrade-test` from 0.2.0. |
+
+With `shared-commit-silence-as-abort` built into the client, 60 s of `handed` gave 93 wrong reads.
+
+## Its runs
+
+All but the last had four cores of a machine with a load average of 40 to 100.
+
+| build | scenario | faults | commits | values and absences checked | result |
+|---|---|--:|--:|--:|---|
+| c904a34 | `handed` | 2 | 2,740 | 77,285 | passed |
+| c904a34 | `twins` | 3 | 20,217 | 432,751 | passed |
+| c904a34 | `outage` of both of 2 buckets | 1 | 5,328 | 94,421 | passed |
+| 510ec6e | `outage` of 9 of 32 | 1 | 8,993 | 133,926 | passed, with the safe point about 50 s past the loss |
+| 510ec6e | `handed` | 11 | 24,853 | 516,077 | passed |
+| 510ec6e | `leases`, with observers and a restored backup | 5 | 12,428 | 376,109 | passed |
+| b734610 | `handed` | 13 | 20,614 | 419,021 | passed |
+| b734610 | `twins` | 2 | 16,902 | 338,976 | passed |
+| b734610 | `outage` of 9 of 32 | 1 | 3,176 | 44,431 | no wrong answer, but **the safe point was only 18 s past the loss** |
+| b734610 | Six machines, 90 s, with observers | 9 | 33,112 | 553,319 | passed |
+
+The six machines were five of 3 cores for the nodes and one for the recorders, without TLS. They had power losses on one node and twice on all, three partitions,
+two pauses and an emptied disk. A worker was killed every 25 s.
+
+## What went wrong
+
+- **The last `outage` missed its limit.** The buckets were excused after about 42 s, as promised. Jobs of the 0.2.0 recorder waited up to 60 s for lost buckets, and their
+  snapshots probably held the safe point. That was not proven, and the run was not repeated. The earlier two only demanded that the safe point move.
+- **`bin/upgrade-test` could not pass from 0.2.0.** A refused 0.2.0 node stops by itself, as designed, and the script took that for a crash. It now demands that exit, and passed on b734610.
+  Its first run shared four cores with `handed`, and failed earlier: the 0.2.0 client refused work as overloaded. No answer was wrong.
+- **A first run on six machines, of 3 minutes, is void.** Each new worker overwrote the record of the one before, so the checker saw values that nobody had written.
+- After a power loss on all, `status` once blamed "the snapshot at timestamp 0" for holding up clean-up. That is not fixed.
+
+Not checked: speed and scale; TLS; thin clients other than the Java one, and a client's own choice of a coordinator; the exit with 2 of a twin whose peers hear the newer one;
+a clock that was set back; two emptied disks; five replicas and relays; full disks; faults during the upgrade other than its restarts.
+[Recovery, restore and backup](#the-check-of-recovery-restore-and-backup) had their own check.
+
+## The tests that were changed for 0.3.0
+
+None hides a wrong answer. These are looser than before.
+
+| test | verdict |
+|---|---|
+| `HeadroomTest` | A weak node has 50 s to settle instead of 12, and flapping in that time goes unnoticed. |
+| `SlowNodesTest` | The old test demanded a fault. In the new one a slow node has 8 s instead of 4 to take a freed place. |
+| `TightDiskTest` | It takes the room at a quiet moment, so no test takes it during a compaction. |
+| `RecoveryFaultsTest` | By design, a current survivor may lose a commit that it never heard confirmed and no other key shows. The manual says so. |
+| The checker's `Attempt` | A coordinated commit of unknown outcome may take its timestamp after its client gave up. Direct ones are bound as before. |
