@@ -63,6 +63,9 @@ Leaders were moving all through that run, so differences of 10 ms are noise. A c
 So in this shape the waits neither gain nor lose: a connection is rarely written to twice in a round trip. They stay for the two shapes in which
 they were measured to pay, a crowd on one machine and few busy clients on many.
 
+On one machine the whole release did no harm to a crowd. With 2,000 stores at 20,000 a second for 12 s, in turns, it had a p99 of 38, 36 and 31 ms at 403, 376 and 356 µs a commit.
+0.2.0 had 46 and 43 ms at 364 and 361 µs, and its first run passed our time limit. Few busy clients on many machines were not measured again.
+
 **Delayed acknowledgements** were kept. A thin client's connection is quiet between transactions, and Linux then acknowledges every frame at once, in
 a packet of its own. Clearing `TCP_QUICKACK` at each write saved 500 packets a second of those that a node receives.
 
