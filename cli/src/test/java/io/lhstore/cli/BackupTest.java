@@ -14,9 +14,11 @@ import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.Store;
+import io.lhstore.client.Transaction;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Backups;
 import io.lhstore.client.admin.Holds;
+import io.lhstore.client.testing.Crashes;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.Placement;
@@ -26,6 +28,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -78,8 +82,7 @@ class BackupTest {
                 return null;
             });
             saved = everything(store);
-            Backups.Progress end =
-                    store.admin().backups().reporting(killing(cluster, 2)).save(url);
+            Backups.Progress end = save(store, url, () -> cluster.kill(2));
             assertThat(cluster.running(2)).isEmpty();
             assertThat(end.keys()).isEqualTo(saved.size());
             assertThat(store.admin().holds().list()).isEmpty();
@@ -92,7 +95,7 @@ class BackupTest {
                 tx.delete(deleted);
                 return null;
             });
-            store.admin().backups().reporting(killing(cluster, 3)).restore(url);
+            restore(store, folder.resolve("back up"), () -> cluster.kill(3));
             assertThat(cluster.running(3)).isEmpty();
             assertThat(everything(store)).isEqualTo(saved);
             cluster.start(3);
@@ -122,7 +125,7 @@ class BackupTest {
                 Store store = cluster.builder().connect()) {
             fill(store, 20);
             saved = everything(store);
-            interrupt(cluster, store.admin().backups(), backups -> backups.save(url));
+            interrupt(cluster, fault -> save(store, url, fault));
             store.transact(tx -> {
                 saved.subList(0, 500).forEach(entry -> tx.delete(entry.key()));
                 return null;
@@ -136,7 +139,7 @@ class BackupTest {
         }
         try (LocalCluster cluster = cluster("second", 1, 3);
                 Store store = cluster.builder().connect()) {
-            interrupt(cluster, store.admin().backups(), backups -> backups.restore(url));
+            interrupt(cluster, fault -> restore(store, backup, fault));
             // It needs no command.
             store.admin().awaitHealthy();
             assertThat(everything(store)).isEqualTo(saved);
@@ -162,14 +165,8 @@ class BackupTest {
         try (LocalCluster cluster = cluster("first", 3, 200);
                 Store store = cluster.builder().connect()) {
             fill(store, 10);
-            Backups.Progress end = store.admin()
-                    .backups()
-                    .reporting(progress -> {
-                        if (isUnderWay(progress)) {
-                            cluster.running(2).ifPresent(ProcessHandle::destroy);
-                        }
-                    })
-                    .save("file://" + folder.resolve("backup"));
+            Backups.Progress end = save(store, "file://" + folder.resolve("backup"), () -> cluster.stop(2));
+            assertThat(cluster.running(2)).isEmpty();
             assertThat(end.keys()).isEqualTo(5000);
         }
     }
@@ -179,7 +176,7 @@ class BackupTest {
         String url = "file://" + folder.resolve("backup");
         try (LocalCluster cluster = LocalCluster.at(folder.resolve("first"))
                         .up(LocalCluster.Options.forTests().nodes(4).replicas(1).buckets(32));
-                Store store = cluster.builder().timeout(Duration.ofSeconds(5)).connect()) {
+                Store store = cluster.builder().connect()) {
             fill(store, 2);
             List<Entry> all = everything(store);
             List<Range> lost = store.admin().table().getPlacementsList().stream()
@@ -194,22 +191,27 @@ class BackupTest {
             assertThat(left).isNotEmpty().hasSizeLessThan(all.size());
             cluster.kill(4);
 
-            Gaps gaps = new Gaps();
-            try (Store hasty = cluster.builder().timeout(Duration.ofSeconds(2)).connect();
-                    Snapshot snapshot = hasty.snapshot()) {
-                assertThat(snapshot.scan(Scan.all().skipUnavailable(gaps))).containsExactlyElementsOf(left);
-            }
             Gaps expected = new Gaps();
             lost.forEach(range -> expected.add(new Gap(range.first(), range.last(), null)));
-            assertThat(gaps.list()).isEqualTo(expected.list());
+            // Each of the three waits out its timeout, which is long enough for a busy machine's live buckets.
             Cli cli = new Cli(folder, cluster.addresses());
-            try (Store hasty = cluster.builder().timeout(Duration.ofSeconds(3)).connect()) {
+            CompletableFuture<Cli.Result> skipping = CompletableFuture.supplyAsync(
+                    () -> cli.run("backup", "backup", "--skip-unavailable", "--timeout", "10s"),
+                    Thread::startVirtualThread);
+            try (Store hasty = cluster.builder().timeout(Duration.ofSeconds(10)).connect();
+                    Snapshot snapshot = hasty.snapshot()) {
+                Gaps gaps = new Gaps();
+                CompletableFuture<List<Entry>> scanned = CompletableFuture.supplyAsync(
+                        () -> snapshot.scan(Scan.all().skipUnavailable(gaps)).toList(), Thread::startVirtualThread);
                 long began = System.nanoTime();
                 assertThatThrownBy(() -> hasty.admin().backups().save(url + "-hasty"))
                         .isInstanceOf(UnavailableException.class);
-                assertThat(Duration.ofNanos(System.nanoTime() - began)).isLessThan(Duration.ofSeconds(20));
+                // The nodes' own timeout is 30 s.
+                assertThat(Duration.ofNanos(System.nanoTime() - began)).isLessThan(Duration.ofSeconds(30));
+                assertThat(scanned.join()).isEqualTo(left);
+                assertThat(gaps.list()).isEqualTo(expected.list());
             }
-            Cli.Result backup = cli.run("backup", "backup", "--skip-unavailable", "--timeout", "3s");
+            Cli.Result backup = skipping.join();
             backup.ok();
             for (Cli.Result result : List.of(backup, cli.run("restore", "backup", "--check"))) {
                 result.ok();
@@ -283,22 +285,44 @@ class BackupTest {
         return !progress.checking() && progress.partsDone() > 0 && progress.partsDone() < progress.parts();
     }
 
-    private static Consumer<Backups.Progress> killing(LocalCluster cluster, int node) {
-        return progress -> {
-            if (isUnderWay(progress) && cluster.running(node).isPresent()) {
-                cluster.kill(node);
+    /** A lock holds one part back until the fault has struck, so the backup can't end before. */
+    private static Backups.Progress save(Store store, String url, Runnable fault) {
+        CompletableFuture<Void> locked = new CompletableFuture<>();
+        CompletableFuture<Boolean> commit = new CompletableFuture<>();
+        Thread.startVirtualThread(() -> {
+            try (Transaction tx = store.begin()) {
+                tx.put(Key.of("in the way"), new byte[0]);
+                Crashes.stallAtLocks(tx, () -> locked.complete(null) && commit.join());
             }
-        };
+        });
+        locked.join();
+        return midway(store, fault, () -> commit.complete(false)).save(url);
+    }
+
+    /** One file can be checked, but not loaded until the fault has struck. */
+    private static void restore(Store store, Path backup, Runnable fault) {
+        midway(store, fault, new GatedFile(backup, 1)::open).restore("file://" + backup);
+    }
+
+    private static Backups midway(Store store, Runnable fault, Runnable letGo) {
+        AtomicBoolean struck = new AtomicBoolean();
+        return store.admin().backups().reporting(progress -> {
+            if (isUnderWay(progress) && !struck.getAndSet(true)) {
+                try {
+                    fault.run();
+                } finally {
+                    letGo.run();
+                }
+            }
+        });
     }
 
     /** Ends the call and the only node in the middle of the work. */
-    private static void interrupt(LocalCluster cluster, Backups backups, Consumer<Backups> work) {
-        assertThatThrownBy(() -> work.accept(backups.reporting(progress -> {
-                    if (isUnderWay(progress)) {
-                        cluster.kill(1);
-                        throw new CancellationException();
-                    }
-                })))
+    private static void interrupt(LocalCluster cluster, Consumer<Runnable> work) {
+        assertThatThrownBy(() -> work.accept(() -> {
+                    cluster.kill(1);
+                    throw new CancellationException();
+                }))
                 .isInstanceOf(CancellationException.class);
         cluster.start(1);
     }

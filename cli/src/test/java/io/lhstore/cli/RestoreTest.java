@@ -38,11 +38,12 @@ class RestoreTest {
         try (LocalCluster cluster = cluster("second", 1);
                 Store store = cluster.builder().connect()) {
             Cli cli = new Cli(folder, cluster.addresses());
+            GatedFile gate = new GatedFile(folder.resolve("saved"), 0);
             interrupt(store);
             Cli.Result status = cli.run("status", "--check");
             assertThat(status.code()).isEqualTo(1);
             assertThat(status.out()).contains("a restore from", "only while its command runs");
-            cli.run("put", "key", "value", "--timeout", "2s").fails(3, "until its restore is whole");
+            cli.run("put", "key", "value", "--timeout", "6s").fails(3, "until its restore is whole");
             store.observers().define("early");
             assertThat(store.observers().definitions())
                     .anyMatch(defined -> defined.name().equals("early"));
@@ -53,6 +54,7 @@ class RestoreTest {
             assertThat(BackupTest.everything(store)).isEmpty();
 
             interrupt(store);
+            gate.open();
             cli.run("restore", url("saved")).ok();
             assertThat(BackupTest.everything(store)).isEqualTo(saved);
             assertThat(store.admin().restores().abandon()).isFalse();
@@ -92,9 +94,8 @@ class RestoreTest {
         }
     }
 
-    /** In this process: a new one can spend so short a timeout on loading its classes. */
     private void savePartial(LocalCluster cluster, String name) {
-        try (Store store = cluster.builder().timeout(Duration.ofSeconds(2)).connect()) {
+        try (Store store = cluster.builder().timeout(Duration.ofSeconds(6)).connect()) {
             LocalBackups.of(store).skippingUnavailable(true).save(url(name));
         }
     }
