@@ -31,6 +31,16 @@ class RegressionTest extends Script {
             Request.newBuilder().setAdmin(AdminRequest.newBuilder().setTrust(true));
 
     @Test
+    void restingGroupsKeepTheirLeadersOnNodesWhoseBeatsAreLate() {
+        settings = settings.with(Setting.TICK_MILLIS, 80);
+        start(3, 12);
+        long elections = counter("elections_won");
+        seconds(30);
+
+        assertThat(counter("elections_won")).isEqualTo(elections);
+    }
+
+    @Test
     void aCopyThatSkippedAMembersAbsenceStillTellsOthersOfItsReturn() {
         start(3, 1);
         Table whole = cluster.layout.since(0);

@@ -21,9 +21,11 @@ final class Rota {
 
     private final Context context;
     private final Replicas replicas;
+    private final long heartbeatMillis;
     private final int beatsPerRound;
     private final List<Replica> active = new ArrayList<>();
     private long beats;
+    private long turn = Long.MIN_VALUE;
     private long tableVersion;
     private long fence;
     private long observers;
@@ -34,7 +36,8 @@ final class Rota {
     Rota(Context context, Replicas replicas, Tuning tuning) {
         this.context = context;
         this.replicas = replicas;
-        beatsPerRound = (int) (tuning.restMillis() / tuning.heartbeatMillis());
+        heartbeatMillis = tuning.heartbeatMillis();
+        beatsPerRound = (int) (tuning.restMillis() / heartbeatMillis);
     }
 
     /** All that hold locks or log entries in memory are among these. */
@@ -60,6 +63,7 @@ final class Rota {
     /** Returns those to visit. */
     List<Replica> beginBeat() {
         beats++;
+        rouseInTurn();
         rouseForNews();
         // Parents first: their children's snapshots are refused until theirs are in, and would take all the places.
         active.sort(Comparator.comparingInt(Replica::group));
@@ -72,13 +76,21 @@ final class Rota {
                 .toList();
     }
 
-    /** Rouses those whose turn it is, and those that have news from outside their group. */
+    /** Turns go by the clock. A busy node's beats are late, but its followers wait no longer than a rest. */
+    private void rouseInTurn() {
+        List<Replica> all = replicas.all();
+        long due = context.now() / heartbeatMillis;
+        for (turn = Math.max(turn, due - beatsPerRound + 1); turn <= due; turn++) {
+            for (int i = Math.floorMod(turn, beatsPerRound); i < all.size(); i += beatsPerRound) {
+                all.get(i).raft().repeatHeartbeat();
+                rouse(all.get(i));
+            }
+        }
+    }
+
+    /** Rouses those that have news from outside their group. */
     private void rouseForNews() {
         List<Replica> all = replicas.all();
-        for (int i = (int) (beats % beatsPerRound); i < all.size(); i += beatsPerRound) {
-            all.get(i).raft().repeatHeartbeat();
-            rouse(all.get(i));
-        }
         ClusterJob restore = Objects.requireNonNullElse(
                 Restorations.running(context.layout.jobs()), ClusterJob.getDefaultInstance());
         boolean wasFit = fit;
