@@ -119,16 +119,25 @@ Seed 10488, with no fault: a restore stayed in its first phase for 30 s. A trans
 that had closed. It retried and renewed until its deadline, while the first bucket waited for the lock to go. A closed bucket now refuses renewals too, so the lock expires.
 To answer the prewrite with a conflict would have been quicker, but a `put` during a restore would then name a conflict as its cause.
 
-## Seeds that still fail
+## Resting groups lost their leaders on a busy node
 
-Of seeds 20000 to 28999, on the commit "Order the manual by reader, and index the journal", five fail. None shows a wrong answer, and none is fixed.
+Seed 27963, with no fault: the oracle's follower campaigned while its leader was sound and beating. A node's beats stand in for a resting group's heartbeats for
+2 s, and the leader visited each such group at every twentieth beat. But a beat comes at the first tick after its period, so a node with long turns beats less often.
+At 66 ms for 50, twenty beats outlasted the rest and the election timeout together. With default settings, turns of 80 ms gave 152 needless elections in 30 s among 14
+groups, on just the node that could least afford them. The visits now go by the clock, and the same test gives none.
+
+## Two seeds that we blamed on the balancer
+
+We had read both as "the balancer does not settle a large file". Their tables show steady progress in filling a new node, and no move that is undone for balance.
+
+| seed | fails with | cause |
+|---|---|---|
+| 24688 | A bucket is still changing after 60 s | The simulator allows a second more for each bucket beyond 100, but counted them when it began to wait. The file then grew from 33 to 407. It now counts as it goes. |
+| 24820 | The auditor is still waiting after 60 s | The seed drew a snapshot limit of 2.9 s, and one scan of its 432 buckets takes 6. Every audit rightly ended as too old. Large files now draw a limit of 20 s or more. |
+
+## Seeds that still fail
 
 | seed | fails with | what the trace shows |
 |---|---|---|
-| 24688 | Bucket 142 is still changing after 60 s | The file grew from 33 to 407 buckets in six seconds. Leaders and replicas were still moving, about eleven table versions a second, and this bucket's leader moved away and back. |
-| 24820 | The auditor is still waiting after 60 s | 432 buckets of 2 bytes. It was getting answers to the end, while the table went on changing, 290 s after the last fault. |
 | 26040 | Bucket 0 has the wrong number of replicas | After two recoveries in a row, a bucket's only replica is on a draining node. Three sound nodes are up, and it gets no others. Not traced further. |
-| 27963 | The oracle lost its leader in a run without faults | Not traced. |
 | 28594 | A recovery stands still while it asks every node for its highest timestamp | The seed draws a `request-limit` of 15, and the control leader sheds every report as overloaded. We think that its own questions to the lost oracle fill that limit. Reports should not be shed. |
-
-The first two say that the balancer does not always settle a large file. The third and the last are outages after a recovery.

@@ -67,13 +67,15 @@ record Scenario(
         boolean observed = dice.chance(OBSERVED_SHARE);
         long finalBytes = Math.min(rows * 4L, transactions) * Programs.MEAN_ROW_BYTES
                 + (observed ? transactions * OBSERVER_BYTES : 0);
+        int initialBuckets = dice.oneOf(1, 1, 1, 2, 3, 5);
+        boolean large = dice.chance(LARGE_FILE_SHARE);
         Scenario drawn = new Scenario(
                 nodes,
                 replicas,
-                dice.oneOf(1, 1, 1, 2, 3, 5),
-                Math.max(1, finalBytes / (dice.chance(LARGE_FILE_SHARE) ? dice.scaled(80, 300) : dice.scaled(2, 14))),
+                initialBuckets,
+                Math.max(1, finalBytes / (large ? dice.scaled(80, 300) : dice.scaled(2, 14))),
                 dice.oneOf(0, 300, 1500, 5000, 600_000),
-                drawSettings(dice, faults),
+                drawSettings(dice, faults, large),
                 rows,
                 dice.between(2, 6),
                 dice.between(4, 16) * SECOND * length,
@@ -150,7 +152,7 @@ record Scenario(
         return faults;
     }
 
-    private static Settings drawSettings(Dice dice, Set<Fault> faults) {
+    private static Settings drawSettings(Dice dice, Set<Fault> faults, boolean large) {
         int heartbeat = dice.oneOf(50, 100, 100);
         int election = heartbeat * dice.between(5, 8);
         Settings settings = Settings.DEFAULTS
@@ -172,7 +174,9 @@ record Scenario(
         settings = sometimes(dice, settings, Setting.WAIT_MILLIS, 300, 1000);
         settings = sometimes(dice, settings, Setting.CEILING_MILLIS, 100, 3000);
         settings = sometimes(dice, settings, Setting.LEASE_MILLIS, 50, 3000);
-        settings = sometimes(dice, settings, Setting.SNAPSHOT_LIMIT_MILLIS, 2000, 10_000);
+        // The audit scans bucket by bucket, which must fit in one snapshot.
+        long scan = large ? 20_000 : 2000;
+        settings = sometimes(dice, settings, Setting.SNAPSHOT_LIMIT_MILLIS, scan, scan + 8000);
         settings = sometimes(dice, settings, Setting.TAIL_BYTES, 1, 20_000);
         settings = sometimes(dice, settings, Setting.TAIL_DISK_BYTES, 1, 100_000);
         settings = sometimes(dice, settings, Setting.BATCH_BYTES, 100, 5000);

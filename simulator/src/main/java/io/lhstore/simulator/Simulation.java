@@ -232,7 +232,9 @@ public final class Simulation {
     }
 
     private void awaitRest() {
-        long forMoves = Math.max(0, cluster.layout.buckets() - SMALL_FILE) * PATIENCE_PER_BUCKET;
-        world.await(PATIENCE + forMoves, () -> new Health(cluster).unrest());
+        // The file may still be growing.
+        world.await(
+                () -> PATIENCE + Math.max(0, cluster.layout.buckets() - SMALL_FILE) * PATIENCE_PER_BUCKET,
+                () -> new Health(cluster).unrest());
     }
 }

@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -80,10 +81,14 @@ public final class World {
 
     /** Runs until there is no complaint, and fails with the last one if that takes too long. */
     public void await(long limit, Supplier<@Nullable String> complaint) {
-        long end = now + limit;
+        await(() -> limit, complaint);
+    }
+
+    public void await(LongSupplier limit, Supplier<@Nullable String> complaint) {
+        long began = now;
         for (String last = complaint.get(); last != null; last = complaint.get()) {
-            if (now >= end) {
-                throw new Violation("no progress in " + limit / SECOND + " s: " + last);
+            if (now - began >= limit.getAsLong()) {
+                throw new Violation("no progress in " + limit.getAsLong() / SECOND + " s: " + last);
             }
             run(LOOK_EVERY);
         }
