@@ -49,6 +49,18 @@ public interface Snapshot extends AutoCloseable {
     /** Some of the keys, in the same order. The nodes filter them, and serve transactions first. */
     Stream<Entry> scan(Scan scan);
 
+    /**
+     * The keys that were written or deleted between an earlier snapshot and this one, each once and as this one has it,
+     * in a scan's order. The earlier snapshot with these changes is this snapshot. A transaction's own writes are not
+     * among them. Timestamp 0 stands for an empty store, and so gives every key.
+     *
+     * <p>The stream throws {@link SnapshotTooOldException} if the history is gone, and is never short. The earlier
+     * timestamp must be within the retention time, or held, and after the last restore.
+     *
+     * @throws IllegalArgumentException if {@code sinceTimestamp} is above this snapshot's
+     */
+    Stream<Change> changes(long sinceTimestamp, Scan scan);
+
     @Override
     void close();
 }

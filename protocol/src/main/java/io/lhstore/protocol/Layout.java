@@ -163,6 +163,14 @@ public final class Layout {
         return header.getSafePoint();
     }
 
+    /** The records of deletions stay from here on, which is the safe point unless a hold is older. */
+    public long deletionsFrom() {
+        return holds().isEmpty()
+                ? safePoint()
+                : Math.min(safePoint(), holds().get(0).getTimestamp());
+    }
+
+    /** The oldest first. */
     public List<NamedHold> holds() {
         return header.getHoldsList();
     }

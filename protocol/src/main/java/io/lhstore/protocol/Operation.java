@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public enum Operation {
     GET(Target.BUCKET, Stage.READ, Access.CLIENT, 1, Validation::keyed),
     SCAN(Target.BUCKET, Stage.READ, Access.CLIENT, 1, Validation::scan),
+    CHANGES(Target.BUCKET, Stage.READ, Access.CLIENT, 3, Validation::changes),
     TURN(Target.BUCKET, Stage.READ, Access.CLIENT, 1, Validation::keyed),
     PREWRITE(Target.BUCKET, Stage.LOCK, Access.CLIENT, 1, Validation::prewrite),
     LOAD(Target.BUCKET, Stage.LOCK, Access.ADMIN, 3, Validation::load),
@@ -26,6 +27,7 @@ public enum Operation {
 
     DRAIN(Target.CONTROL, Stage.OTHER, Access.ADMIN, 1, Validation::none),
     HOLD(Target.CONTROL, Stage.OTHER, Access.ADMIN, 2, Validation::hold),
+    HOLD_DELETIONS(Target.CONTROL, Stage.OTHER, Access.ADMIN, 3, Validation::hold),
     LIST_HOLDS(Target.CONTROL, Stage.OTHER, Access.CLIENT, 2, Validation::none),
     UNDRAIN(Target.CONTROL, Stage.OTHER, Access.ADMIN, 1, Validation::none),
     DEFINE_OBSERVER(Target.CONTROL, Stage.OTHER, Access.ADMIN, 2, Validation::defineObserver),
@@ -107,6 +109,7 @@ public enum Operation {
         return switch (request.getOperationCase()) {
             case GET -> GET;
             case SCAN -> SCAN;
+            case CHANGES -> CHANGES;
             case PREWRITE -> PREWRITE;
             case COMMIT -> COMMIT;
             case ROLLBACK -> ROLLBACK;
@@ -141,7 +144,10 @@ public enum Operation {
             case REBUILD_CONTROL -> REBUILD_CONTROL;
             case RECOVERY_REPORT -> RECOVERY_REPORT;
             case ADVANCE_ORACLE -> ADVANCE_ORACLE;
-            case HOLD -> admin.getHold().getName().isEmpty() ? LIST_HOLDS : HOLD;
+            case HOLD ->
+                admin.getHold().getName().isEmpty()
+                        ? LIST_HOLDS
+                        : admin.getHold().getDeletionsOnly() ? HOLD_DELETIONS : HOLD;
             case ERRAND -> ERRAND;
             case JOB -> JOB;
             case ACTION_NOT_SET -> UNKNOWN;

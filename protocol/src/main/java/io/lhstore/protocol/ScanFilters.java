@@ -4,6 +4,8 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.wire.PageDigest;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.RequestOrBuilder;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.ScanFilter;
 import java.util.List;
@@ -11,6 +13,11 @@ import java.util.List;
 /** What a scan's filter means, on a node and in a client. */
 public final class ScanFilters {
     private ScanFilters() {}
+
+    /** What a scan or a request for changes asks for. */
+    public static Request.Scan scanOf(RequestOrBuilder request) {
+        return request.hasChanges() ? request.getChanges() : request.getScan();
+    }
 
     /** The last position to read, in a bucket that ends there. */
     public static long last(ScanFilter filter, long end) {

@@ -33,6 +33,13 @@ final class Validation {
         return request.getKey().size() >= Keys.POSITION_BYTES ? header(request) : MALFORMED_KEY;
     }
 
+    static @Nullable String changes(RequestOrBuilder request) {
+        long since = request.getChanges().getSince();
+        return since >= 0 && since <= request.getTimestamp()
+                ? scan(request)
+                : "changes are read from an earlier snapshot to a later one";
+    }
+
     static @Nullable String prewrite(RequestOrBuilder request) {
         if (!Keys.isValid(request.getPrewrite().getPrimary())) {
             return "the primary key is malformed";

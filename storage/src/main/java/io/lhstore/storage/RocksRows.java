@@ -36,7 +36,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -70,6 +69,7 @@ final class RocksRows implements Rows, AutoCloseable {
     private long safePoint;
 
     private volatile long commitsFrom;
+    private volatile long deletionsFrom = Long.MAX_VALUE;
 
     private RocksRows(Database database, Path folder, Disk disk) throws RocksDBException {
         this.disk = disk;
@@ -174,15 +174,8 @@ final class RocksRows implements Rows, AutoCloseable {
     }
 
     @Override
-    public Page scan(
-            ByteString from,
-            ByteString prefix,
-            long lastPosition,
-            long before,
-            int limit,
-            int bytes,
-            Predicate<ByteString> wanted) {
-        return database.call(() -> scans.scan(from, prefix, lastPosition, before, limit, bytes, wanted));
+    public Page changes(Query query) {
+        return database.call(() -> scans.scan(query));
     }
 
     @Override
@@ -198,6 +191,11 @@ final class RocksRows implements Rows, AutoCloseable {
     @Override
     public void keepCommitsFrom(long start) {
         commitsFrom = start;
+    }
+
+    @Override
+    public void keepDeletionsFrom(long commit) {
+        deletionsFrom = commit;
     }
 
     private Export export(Range range, boolean commitsOnly) {
@@ -233,7 +231,7 @@ final class RocksRows implements Rows, AutoCloseable {
             if (writer.flushedStamp() < Math.min(safePoint, writer.stamp())) {
                 writer.flush();
             }
-            collector.sweepNotes(safePoint, commitsFrom);
+            collector.sweepNotes(safePoint, commitsFrom, Math.min(safePoint, deletionsFrom));
         });
     }
 

@@ -64,6 +64,11 @@ public final class Copying {
         return ScanPages.of(driver, timestamp, scan);
     }
 
+    /** The same for {@code Snapshot.changes}. Each entry has its commit, and says whether it is a deletion. */
+    public Pager changes(long since, long timestamp, Scan scan, boolean keysOnly) {
+        return ScanPages.changes(driver, since, timestamp, scan, keysOnly);
+    }
+
     /** Commits the entries, which are in key order, in buckets that are closed for that round of a restore. */
     public CompletableFuture<Void> load(List<Response.Entry> entries, long round) {
         if (entries.isEmpty()) {

@@ -17,8 +17,12 @@ import java.util.concurrent.CompletableFuture;
  * is cleaned up, so disks fill at the rate of the writes. Under TLS, all but {@link #list} need the admin certificate.
  */
 public final class Holds {
-    /** Pass the timestamp to {@code Store.snapshotAt}. */
-    public record Hold(String name, long timestamp, Instant until) {}
+    /** Pass the timestamp to {@code Snapshot.changes}, or unless it is {@code deletionsOnly} to {@code Store.snapshotAt}. */
+    public record Hold(String name, long timestamp, Instant until, boolean deletionsOnly) {
+        public Hold(String name, long timestamp, Instant until) {
+            this(name, timestamp, until, false);
+        }
+    }
 
     private final Driver driver;
     private final Cluster cluster;
@@ -41,7 +45,21 @@ public final class Holds {
 
     /** Holds a snapshot that is open. If that name holds it already, the hold is renewed. */
     public Hold create(String name, Snapshot snapshot, Duration duration) {
-        return keep(name, snapshot.timestamp(), duration);
+        return keep(name, snapshot.timestamp(), false, duration);
+    }
+
+    /**
+     * Keeps only what {@link Snapshot#changes} from that timestamp needs: a small record of each later deletion. Old
+     * values are cleaned up as usual. If that name holds the timestamp already, the hold is renewed, and is of this kind
+     * from now on.
+     *
+     * @throws RefusedException if the name holds another timestamp, or such records have been cleaned up
+     */
+    public Hold keepDeletions(String name, long timestamp, Duration duration) {
+        if (timestamp <= 0) {
+            throw new IllegalArgumentException(timestamp + " is no timestamp");
+        }
+        return keep(name, timestamp, true, duration);
     }
 
     /**
@@ -50,7 +68,7 @@ public final class Holds {
      * @throws RefusedException if there is no such hold, or it has ended
      */
     public Hold renew(String name, Duration duration) {
-        return keep(name, 0, duration);
+        return keep(name, 0, false, duration);
     }
 
     /** Returns false if there was no such hold. */
@@ -67,13 +85,14 @@ public final class Holds {
         return order(HoldOrder.newBuilder());
     }
 
-    private Hold keep(String name, long timestamp, Duration duration) {
+    private Hold keep(String name, long timestamp, boolean deletionsOnly, Duration duration) {
         if (name.isEmpty() || duration.compareTo(Duration.ofMillis(1)) < 0 || duration.toDays() > 365) {
             throw new IllegalArgumentException("a hold needs a name, and a time from a millisecond to a year");
         }
         return order(HoldOrder.newBuilder()
                         .setName(name)
                         .setTimestamp(timestamp)
+                        .setDeletionsOnly(deletionsOnly)
                         .setMillis(duration.toMillis()))
                 .stream()
                 .filter(hold -> hold.name().equals(name))
@@ -89,7 +108,11 @@ public final class Holds {
         Request.Builder request =
                 Request.newBuilder().setAdmin(AdminRequest.newBuilder().setHold(order));
         return Driver.join(cluster.ask(null, request)).getHoldsList().stream()
-                .map(hold -> new Hold(hold.getName(), hold.getTimestamp(), Instant.ofEpochMilli(hold.getUntilMillis())))
+                .map(hold -> new Hold(
+                        hold.getName(),
+                        hold.getTimestamp(),
+                        Instant.ofEpochMilli(hold.getUntilMillis()),
+                        hold.getDeletionsOnly()))
                 .toList();
     }
 }

@@ -107,6 +107,7 @@ public record Top(
 
     private static Stream<OpenSnapshot> holds(Survey survey) {
         return survey.layout().holds().stream()
+                .filter(hold -> !hold.getDeletionsOnly())
                 .map(hold -> new OpenSnapshot(hold.getTimestamp(), "hold " + hold.getName()));
     }
 

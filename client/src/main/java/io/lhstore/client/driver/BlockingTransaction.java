@@ -1,6 +1,7 @@
 package io.lhstore.client.driver;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.client.Change;
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
@@ -15,6 +16,7 @@ import io.lhstore.client.engine.Writes;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.ScanFilters;
+import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -154,6 +156,21 @@ public final class BlockingTransaction implements Transaction {
                 scan.from(),
                 key -> !ScanFilters.isBeyond(scan.filter(), key),
                 key -> ScanFilters.accepts(scan.filter(), key));
+    }
+
+    @Override
+    public Stream<Change> changes(long sinceTimestamp, Scan scan) {
+        checkOpen();
+        Pager pages = ScanPages.changes(driver, sinceTimestamp, timestamp(), scan, false);
+        return Stream.iterate(List.<Response.Entry>of(), Objects::nonNull, page -> {
+                    checkOpen();
+                    return pages.next();
+                })
+                .flatMap(List::stream)
+                .map(entry -> new Change(
+                        Key.decode(entry.getKey()),
+                        entry.getDeleted() ? Optional.empty() : Optional.of(ValueCodec.unpack(entry.getValue())),
+                        entry.getCommit()));
     }
 
     /** Own writes are copied, so the stream does not change if the caller writes while reading it. */

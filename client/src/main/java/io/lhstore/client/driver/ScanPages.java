@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The pages of a {@link Scan} at a timestamp that the caller keeps readable. */
 public final class ScanPages implements Pager.Pages {
@@ -27,10 +28,29 @@ public final class ScanPages implements Pager.Pages {
     private final long timestamp;
     private final Scan scan;
 
+    /** Null for a plain scan. */
+    private final Request.@Nullable Scan changes;
+
     ScanPages(Driver driver, long timestamp, Scan scan) {
+        this(driver, timestamp, scan, null);
+    }
+
+    private ScanPages(Driver driver, long timestamp, Scan scan, Request.@Nullable Scan changes) {
         this.driver = driver;
         this.timestamp = timestamp;
         this.scan = scan;
+        this.changes = changes;
+    }
+
+    /** See {@code Snapshot.changes}. Each entry has its commit, and says whether it is a deletion. */
+    public static Pager changes(Driver driver, long since, long timestamp, Scan scan, boolean keysOnly) {
+        if (since < 0 || since > timestamp) {
+            throw new IllegalArgumentException(
+                    "changes are read from an earlier snapshot to a later one, not from " + since + " to " + timestamp);
+        }
+        Request.Scan changes =
+                Request.Scan.newBuilder().setSince(since).setKeysOnly(keysOnly).build();
+        return new Pager(new ScanPages(driver, timestamp, scan, changes), prefixes(scan), scan.from());
     }
 
     public static Pager of(Driver driver, long timestamp, Scan scan) {
@@ -49,13 +69,13 @@ public final class ScanPages implements Pager.Pages {
 
     @Override
     public CompletableFuture<Page> fetch(ByteString prefix, ByteString from, int limit) {
-        Request.Builder request = Request.newBuilder()
-                .setKey(from)
-                .setTimestamp(timestamp)
-                .setScan(Request.Scan.newBuilder()
-                        .setPrefix(prefix)
-                        .setLimit(limit)
-                        .setFilter(scan.filter()));
+        Request.Builder request = Request.newBuilder().setKey(from).setTimestamp(timestamp);
+        (changes == null
+                        ? request.getScanBuilder()
+                        : request.getChangesBuilder().mergeFrom(changes))
+                .setPrefix(prefix)
+                .setLimit(limit)
+                .setFilter(scan.filter());
         CompletableFuture<Page> page = ask(request).thenApply(this::page);
         Gaps gaps = scan.gaps();
         return gaps == null

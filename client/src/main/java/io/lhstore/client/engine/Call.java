@@ -2,6 +2,7 @@ package io.lhstore.client.engine;
 
 import io.lhstore.client.StoreException;
 import io.lhstore.protocol.Operation;
+import io.lhstore.protocol.ScanFilters;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.function.Consumer;
@@ -54,9 +55,10 @@ final class Call {
 
     /** A page that a node could not read in time would take as long again, for ever. Any page is a valid answer. */
     void askForLess() {
-        if (request.getScan().getLimit() > SMALLEST_PAGE) {
-            request.getScanBuilder()
-                    .setLimit(Math.max(SMALLEST_PAGE, request.getScan().getLimit() / 4));
+        int limit = ScanFilters.scanOf(request).getLimit();
+        if (limit > SMALLEST_PAGE) {
+            (request.hasChanges() ? request.getChangesBuilder() : request.getScanBuilder())
+                    .setLimit(Math.max(SMALLEST_PAGE, limit / 4));
         }
     }
 

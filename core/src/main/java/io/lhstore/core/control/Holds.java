@@ -41,9 +41,17 @@ final class Holds {
 
     /** The fence may rise this far. */
     long limit(long collectable) {
-        return holds.isEmpty()
-                ? collectable
-                : Math.min(collectable, holds.getFirst().getTimestamp());
+        return holds.stream()
+                .filter(hold -> !hold.getDeletionsOnly())
+                .mapToLong(NamedHold::getTimestamp)
+                .reduce(collectable, Math::min);
+    }
+
+    /** What no node has cleaned up yet, of all that this kind of hold keeps. */
+    private long oldestToHold(boolean deletionsOnly) {
+        return deletionsOnly && !holds.isEmpty()
+                ? Math.min(fence.getAsLong(), holds.getFirst().getTimestamp())
+                : fence.getAsLong();
     }
 
     void expire(long now, long wallMillis) {
@@ -75,13 +83,13 @@ final class Holds {
             ends.remove(order.getName());
             return null;
         }
+        long oldest = oldestToHold(order.getDeletionsOnly());
         if (held != null && order.getTimestamp() != 0 && order.getTimestamp() != held.getTimestamp()) {
             return "there is a hold named " + order.getName() + " already: renew or release it";
         } else if (held == null && order.getTimestamp() == 0) {
             return "there is no hold named " + order.getName() + ": it may have ended";
-        } else if (held == null && order.getTimestamp() < fence.getAsLong()) {
-            return "timestamp " + order.getTimestamp() + " is too old to hold: clean-up has reached "
-                    + fence.getAsLong();
+        } else if (order.getTimestamp() != 0 && order.getTimestamp() < oldest) {
+            return "timestamp " + order.getTimestamp() + " is too old to hold: clean-up has reached " + oldest;
         } else if (held == null && holds.size() == MOST) {
             return "there are " + MOST + " holds already";
         }
@@ -90,6 +98,8 @@ final class Holds {
         holds.add(NamedHold.newBuilder()
                 .setName(order.getName())
                 .setTimestamp(held == null ? order.getTimestamp() : held.getTimestamp())
+                .setDeletionsOnly(
+                        held == null || order.getTimestamp() != 0 ? order.getDeletionsOnly() : held.getDeletionsOnly())
                 .setUntilMillis(wallMillis + order.getMillis())
                 .setLeftMillis(order.getMillis())
                 .build());

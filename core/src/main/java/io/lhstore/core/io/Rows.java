@@ -22,7 +22,29 @@ public interface Rows {
     /** What {@link #read} gives. */
     record Answer(@Nullable Version version) {}
 
-    /** Live versions in key order, and the key to go on from, or null if there is no more. */
+    /**
+     * Asks for a page of {@link #changes}. The other parts are as for {@link #scan}.
+     *
+     * @param since 0 asks for every live key
+     * @param keysOnly values come empty, and large ones are not read
+     */
+    record Query(
+            long since,
+            long before,
+            ByteString from,
+            ByteString prefix,
+            long lastPosition,
+            int limit,
+            int bytes,
+            boolean keysOnly,
+            Predicate<ByteString> wanted) {
+        /** Whether a key belongs in the page, given its newest version below {@link #before}. */
+        public boolean takes(long commit, boolean isDeletion) {
+            return since == 0 ? !isDeletion : commit >= since;
+        }
+    }
+
+    /** Versions in key order, and the key to go on from, or null if there is no more. */
     record Page(List<Version> versions, @Nullable ByteString resume) {
         public long bytes() {
             return versions.stream().mapToLong(Version::bytes).sum();
@@ -89,14 +111,19 @@ public interface Rows {
     }
 
     /** The same for the keys that are wanted. The values of the others are not read. */
-    Page scan(
+    default Page scan(
             ByteString from,
             ByteString prefix,
             long lastPosition,
             long before,
             int limit,
             int bytes,
-            Predicate<ByteString> wanted);
+            Predicate<ByteString> wanted) {
+        return changes(new Query(0, before, from, prefix, lastPosition, limit, bytes, false, wanted));
+    }
+
+    /** A scan of the keys whose version committed at {@code since} or later, deletions included. */
+    Page changes(Query query);
 
     Export export(Range range);
 
@@ -105,6 +132,9 @@ public interface Rows {
 
     /** {@link #collect} may remove the commit markers that started below this. Until the first call, it removes none. */
     void keepCommitsFrom(long start);
+
+    /** {@link #collect} leaves a key's last version if it is a deletion from this commit on. */
+    void keepDeletionsFrom(long commit);
 
     /**
      * Nothing below the safe point will be read or asked for again: rollback markers that started below it may go, and so may

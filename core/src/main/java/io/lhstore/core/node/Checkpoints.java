@@ -70,7 +70,7 @@ final class Checkpoints {
         context.setLineage(checkpoint.getLineage());
         checkpoint.getStartsList().forEach(starts::restore);
         follow(checkpoint.getTable());
-        context.raiseSafePoint(checkpoint.getSafePoint());
+        context.raiseSafePoint(checkpoint.getSafePoint(), checkpoint.getDeletionsFrom());
         highWater.restore(checkpoint.getHighWater());
         checkpoint.getReplicasList().forEach(replicas::restore);
         replayedSequence = checkpoint.getSequence();
@@ -103,6 +103,7 @@ final class Checkpoints {
         Checkpoint.Builder checkpoint = Checkpoint.newBuilder()
                 .setTable(context.layout.whole())
                 .setSafePoint(context.safePoint())
+                .setDeletionsFrom(context.deletionsFrom())
                 .setHighWater(highWater.save())
                 .setLineage(context.lineage())
                 .addAllStarts(starts.all())
@@ -162,7 +163,7 @@ final class Checkpoints {
             } else if (record.hasHighWater()) {
                 highWater.restore(record.getHighWater());
             } else if (record.hasSafePoint()) {
-                context.raiseSafePoint(record.getSafePoint());
+                context.raiseSafePoint(record.getSafePoint(), record.getDeletionsFrom());
             } else {
                 replicas.replay(record);
             }

@@ -259,7 +259,7 @@ final class Membership {
             throw new MisconfiguredException(
                     "node " + context.self() + " was removed from its cluster: use an empty data folder to rejoin");
         }
-        context.raiseSafePoint(context.layout.safePoint());
+        context.raiseSafePoint(context.layout.safePoint(), context.layout.deletionsFrom());
     }
 
     /**

@@ -51,9 +51,11 @@ final class Upkeep {
         collecting = true;
         long safePoint = keeper.collectable();
         long keptFrom = keeper.keptFrom();
+        long deletionsFrom = context.deletionsFrom();
         context.log.afterSync(() -> context.rows.inBulk(
                 rows -> {
                     rows.keepCommitsFrom(keptFrom);
+                    rows.keepDeletionsFrom(deletionsFrom);
                     rows.collect(safePoint);
                 },
                 () -> collecting = false));

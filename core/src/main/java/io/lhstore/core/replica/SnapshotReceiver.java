@@ -136,7 +136,7 @@ final class SnapshotReceiver {
     private void store(Replica replica, Install install, SnapshotPart part) {
         install.received++;
         install.state = install.state.concat(part.getState());
-        context.raiseSafePoint(part.getSafePoint());
+        context.raiseSafePoint(part.getSafePoint(), part.getDeletionsFrom());
         if (!part.getRows().isEmpty()) {
             RowChunk chunk = Messages.parse(RowChunk.parser(), part.getRows());
             replica.log(LogRecord.newBuilder().setRows(chunk));

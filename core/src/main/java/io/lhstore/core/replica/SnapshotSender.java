@@ -225,6 +225,7 @@ final class SnapshotSender {
                     .setTransfer(id)
                     .setNumber(parts++)
                     .setSafePoint(context.safePoint())
+                    .setDeletionsFrom(context.deletionsFrom())
                     .setChecksum(RowChunks.checksum(part))
                     .build();
             attempts = 0;

@@ -21,6 +21,7 @@ public final class Context extends PeerContext {
     public Surroundings surroundings = Surroundings.NONE;
 
     private long safePoint;
+    private long deletionsFrom;
 
     public Context(Settings settings, Environment environment) {
         super(settings, environment);
@@ -43,10 +44,21 @@ public final class Context extends PeerContext {
         return safePoint;
     }
 
-    public void raiseSafePoint(long timestamp) {
-        if (timestamp > safePoint) {
-            safePoint = timestamp;
-            log.append(LogRecord.newBuilder().setSafePoint(timestamp).build());
+    /** Its rows may lack the records of deletions below this timestamp, which is at most the safe point. */
+    public long deletionsFrom() {
+        return deletionsFrom;
+    }
+
+    /** @param deletions 0 stands for the same timestamp */
+    public void raiseSafePoint(long timestamp, long deletions) {
+        long kept = deletions == 0 ? timestamp : deletions;
+        if (timestamp > safePoint || kept > deletionsFrom) {
+            safePoint = Math.max(safePoint, timestamp);
+            deletionsFrom = Math.max(deletionsFrom, kept);
+            log.append(LogRecord.newBuilder()
+                    .setSafePoint(safePoint)
+                    .setDeletionsFrom(deletionsFrom)
+                    .build());
         }
     }
 

@@ -44,7 +44,7 @@ public final class BucketService implements Service {
         marks = new ReadMarks(shared.reads, lease);
         jobs = new BucketJobs(bucket, tenure, shared.dispatcher, command -> cells.proposals.add(command, null));
         gets = new Gets(tenure, cells, lease, marks);
-        scans = new Scans(tenure, cells, lease, marks, shared.bulk, bucket.range());
+        scans = new Scans(tenure, cells, lease, marks, shared.bulk, bucket);
         restoring = new Restoring(bucket, tenure, cells, lease, shared.oracle, gate);
         loads = new Loads(bucket, tenure, cells.proposals, restoring, jobs);
         resolver = new Resolver(tenure, cells);
@@ -59,12 +59,13 @@ public final class BucketService implements Service {
         if (gate.refuses(call)) {
             return;
         }
-        if ((request.hasGet() || request.hasScan()) && SafePoint.refuses(call, context.safePoint(), context)) {
+        if ((request.hasGet() || request.hasScan() || request.hasChanges())
+                && SafePoint.refuses(call, context.safePoint(), context)) {
             return;
         }
         switch (request.getOperationCase()) {
             case GET -> gets.serve(call);
-            case SCAN -> scans.serve(call);
+            case SCAN, CHANGES -> scans.serve(call);
             case LOAD -> loads.serve(call);
             case PREWRITE -> prewrites.serve(call);
             case COMMIT -> {

@@ -11,7 +11,10 @@ final class SafePoint {
 
     /** Answers the call, and returns true, if its timestamp is below the limit. */
     static boolean refuses(Call call, long limit, Basics context) {
-        long timestamp = call.request().getTimestamp();
+        return refuses(call, call.request().getTimestamp(), limit, context);
+    }
+
+    static boolean refuses(Call call, long timestamp, long limit, Basics context) {
         if (timestamp >= limit) {
             return false;
         }

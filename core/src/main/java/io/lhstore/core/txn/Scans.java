@@ -1,6 +1,9 @@
 package io.lhstore.core.txn;
 
+import static io.lhstore.protocol.ScanFilters.scanOf;
+
 import com.google.protobuf.ByteString;
+import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.replica.Tenure;
@@ -24,7 +27,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 
-/** Reads one page of a listing or a scan. It waits until the rows alone show the snapshot, and so merges nothing. */
+/** Reads one page of a listing, a scan or its changes. It waits until the rows alone show the snapshot, and so merges nothing. */
 public final class Scans {
     private static final int DEFAULT_LIMIT = 10_000;
 
@@ -37,15 +40,17 @@ public final class Scans {
     private final Lease lease;
     private final ReadMarks marks;
     private final BulkQueue queue;
+    private final Bucket bucket;
     private final Range range;
 
-    Scans(Tenure tenure, Cells cells, Lease lease, ReadMarks marks, BulkQueue queue, Range range) {
+    Scans(Tenure tenure, Cells cells, Lease lease, ReadMarks marks, BulkQueue queue, Bucket bucket) {
         this.tenure = tenure;
         this.cells = cells;
         this.lease = lease;
         this.marks = marks;
         this.queue = queue;
-        this.range = range;
+        this.bucket = bucket;
+        range = bucket.range();
         context = tenure.context();
     }
 
@@ -59,10 +64,13 @@ public final class Scans {
     }
 
     void serve(Call call) {
+        if (lacksDeletions(call)) {
+            return;
+        }
         context.count(Counter.SCANS);
         context.hotRows.reads().count(call.request().getKey());
         long snapshot = call.request().getTimestamp();
-        marks.scan(call.request().getScan().getPrefix(), snapshot);
+        marks.scan(scanOf(call.request()).getPrefix(), snapshot);
         long lastLock = cells.lastLockNumber();
         if (lease.covers(snapshot)) {
             awaitLocks(call, lastLock);
@@ -87,7 +95,7 @@ public final class Scans {
                     cells.want(cell);
                 }
                 if (blocks
-                        && request.getScan().getFilter().getSkipUndecided()
+                        && scanOf(request).getFilter().getSkipUndecided()
                         && context.now() - cell.lockedAt > UNDECIDED_MILLIS) {
                     undecided.add(cell.key);
                 } else if (blocks && (locked == null || cell.lockNumber() > locked.lockNumber())) {
@@ -111,9 +119,9 @@ public final class Scans {
     }
 
     private static boolean isWithin(Request scan, ByteString key) {
-        return key.startsWith(scan.getScan().getPrefix())
+        return key.startsWith(scanOf(scan).getPrefix())
                 && Keys.ORDER.compare(key, scan.getKey()) >= 0
-                && shows(scan.getScan(), key);
+                && shows(scanOf(scan), key);
     }
 
     private static boolean shows(Request.Scan scan, ByteString key) {
@@ -123,19 +131,31 @@ public final class Scans {
     }
 
     private void read(Call call, Set<ByteString> undecided) {
-        Request.Scan scan = call.request().getScan();
+        Request.Scan scan = scanOf(call.request());
         boolean listing = scan.getPrefix().size() > Keys.POSITION_BYTES;
         // A digest is compared with those of other replicas, so its page must end where theirs do.
         int bytes = listing || scan.getFilter().getDigest()
                 ? context.settings.getInt(Setting.BATCH_BYTES)
                 : queue.pageBytes();
         Function<Rows, Response.Builder> read = rows -> page(rows, call.request(), range, bytes, undecided);
-        Consumer<Response.Builder> done = tenure.whileLasting(answer(call, tenure.applied(), cells::oldest, context));
+        Consumer<Response.Builder> answer = answer(call, tenure.applied(), cells::oldest, context);
+        Consumer<Response.Builder> done = tenure.whileLasting(page -> {
+            if (!lacksDeletions(call)) {
+                answer.accept(page);
+            }
+        });
         if (listing) {
             context.rows.read(read, page -> page.build().getSerializedSize(), done);
         } else {
             queue.run(call, read, done);
         }
+    }
+
+    /** If true, the call has been answered. Below the horizon, the rows were replaced with no record of it. */
+    private boolean lacksDeletions(Call call) {
+        long since = call.request().getChanges().getSince();
+        long oldest = Math.max(context.deletionsFrom(), bucket.availability().horizon());
+        return since != 0 && SafePoint.refuses(call, since, oldest, context);
     }
 
     private static Consumer<Response.Builder> answer(Call call, long applied, LongSupplier oldest, Context context) {
@@ -149,23 +169,28 @@ public final class Scans {
     /** Runs on a worker, which so spares the node's thread all work for each key but the sending. */
     private static Response.Builder page(
             Rows rows, Request request, Range range, int bytes, Set<ByteString> undecided) {
-        Request.Scan scan = request.getScan();
+        Request.Scan scan = scanOf(request);
         ScanFilter filter = scan.getFilter();
         long last = ScanFilters.last(filter, range.last());
         int limit = scan.getLimit() > 0 ? scan.getLimit() : DEFAULT_LIMIT;
-        Rows.Page page = rows.scan(
+        Request.Scan changes = request.getChanges();
+        Rows.Page page = rows.changes(new Rows.Query(
+                changes.getSince(),
+                request.getTimestamp(),
                 request.getKey(),
                 scan.getPrefix(),
                 last,
-                request.getTimestamp(),
                 limit,
                 bytes,
-                key -> shows(scan, key) && !undecided.contains(key));
+                changes.getKeysOnly(),
+                key -> shows(scan, key) && !undecided.contains(key)));
         Response.Builder response = Response.newBuilder();
         for (Version version : page.versions()) {
             response.addEntries(Response.Entry.newBuilder()
                     .setKey(version.key())
-                    .setValue(Objects.requireNonNull(version.value())));
+                    .setValue(Objects.requireNonNullElse(version.value(), ByteString.EMPTY))
+                    .setDeleted(version.value() == null)
+                    .setCommit(request.hasChanges() ? version.commit() : 0));
         }
         for (ByteString key : undecided) {
             if (page.resume() == null || Keys.ORDER.compare(key, page.resume()) < 0) {

@@ -56,11 +56,11 @@ record KeyHistory(List<Version> versions, List<RollbackMarker> markers, List<Com
     }
 
     /** Without all that the safe point allows to go. */
-    KeyHistory collected(long safePoint, long commitsFrom) {
+    KeyHistory collected(long safePoint, long commitsFrom, long deletionsFrom) {
         Version oldestNeeded = read(safePoint);
         List<Version> kept = new ArrayList<>(versions);
-        kept.removeIf(
-                version -> version.commit() < safePoint && (!version.equals(oldestNeeded) || version.value() == null));
+        kept.removeIf(version -> version.commit() < safePoint
+                && (!version.equals(oldestNeeded) || (version.value() == null && version.commit() < deletionsFrom)));
         List<RollbackMarker> keptMarkers = new ArrayList<>(markers);
         keptMarkers.removeIf(marker -> marker.start() < safePoint);
         return new KeyHistory(

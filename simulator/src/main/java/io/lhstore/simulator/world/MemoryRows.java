@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +38,7 @@ public final class MemoryRows implements Rows {
     private long sequence;
     private long collectedAt;
     private long commitsFrom;
+    private long deletionsFrom = Long.MAX_VALUE;
     private long collected;
     private int openExports;
     private boolean damaged;
@@ -98,7 +98,7 @@ public final class MemoryRows implements Rows {
         within(range)
                 .values()
                 .forEach(history -> contents.addAll(
-                        history.collected(safePoint, commitsFrom).changes()));
+                        history.collected(safePoint, commitsFrom, safePoint).changes()));
         return contents;
     }
 
@@ -174,31 +174,26 @@ public final class MemoryRows implements Rows {
     }
 
     @Override
-    public Page scan(
-            ByteString from,
-            ByteString prefix,
-            long lastPosition,
-            long before,
-            int limit,
-            int bytes,
-            Predicate<ByteString> wanted) {
+    public Page changes(Query query) {
         checkIntact();
         List<Version> page = new ArrayList<>();
         long size = 0;
         int visited = 0;
-        ByteString first = Keys.ORDER.compare(from, prefix) < 0 ? prefix : from;
+        ByteString prefix = query.prefix();
+        ByteString first = Keys.ORDER.compare(query.from(), prefix) < 0 ? prefix : query.from();
         for (Map.Entry<ByteString, KeyHistory> entry : keys.tailMap(first, true).entrySet()) {
             ByteString key = entry.getKey();
-            if (!key.startsWith(prefix) || Long.compareUnsigned(Keys.position(key), lastPosition) > 0) {
+            if (!key.startsWith(prefix) || Long.compareUnsigned(Keys.position(key), query.lastPosition()) > 0) {
                 break;
             }
-            if (page.size() >= limit || size >= bytes || visited++ >= KEYS_PER_PAGE) {
+            if (page.size() >= query.limit() || size >= query.bytes() || visited++ >= KEYS_PER_PAGE) {
                 return new Page(page, key);
             }
-            Version version = wanted.test(key) ? entry.getValue().read(before) : null;
-            if (version != null && version.value() != null) {
-                page.add(version);
-                size += KeyHistory.bytes(version);
+            Version version = query.wanted().test(key) ? entry.getValue().read(query.before()) : null;
+            if (version != null && query.takes(version.commit(), version.value() == null)) {
+                boolean emptied = query.keysOnly() && version.value() != null;
+                page.add(emptied ? new Version(key, version.start(), version.commit(), ByteString.EMPTY) : version);
+                size += KeyHistory.bytes(page.getLast());
             }
         }
         return new Page(page, null);
@@ -221,6 +216,12 @@ public final class MemoryRows implements Rows {
     public void keepCommitsFrom(long start) {
         collectedAt = start == commitsFrom ? collectedAt : 0;
         commitsFrom = start;
+    }
+
+    @Override
+    public void keepDeletionsFrom(long commit) {
+        collectedAt = commit == deletionsFrom ? collectedAt : 0;
+        deletionsFrom = commit;
     }
 
     private Export export(List<RowChange> changes) {
@@ -257,7 +258,7 @@ public final class MemoryRows implements Rows {
         Undo undo = beginWrite();
         for (ByteString key : List.copyOf(keys.keySet())) {
             KeyHistory all = history(key);
-            KeyHistory kept = all.collected(safePoint, commitsFrom);
+            KeyHistory kept = all.collected(safePoint, commitsFrom, deletionsFrom);
             if (kept.size() < all.size()) {
                 collected += all.size() - kept.size();
                 replace(key, kept, undo);

@@ -37,6 +37,7 @@ public final class Collector {
     // Of the last sweep: the safe point and the last stamp when it began, and how many notes it left.
     private long sweptAt;
     private long sweptStamp;
+    private long sweptDeletionsFrom;
 
     private long notesLeft;
 
@@ -63,10 +64,11 @@ public final class Collector {
     }
 
     /** The notes that were staged below the safe point must have been drained. */
-    public void sweepNotes(long safePoint, long commitsFrom) throws RocksDBException {
-        if (cursor == null && isSweepDue(safePoint)) {
+    public void sweepNotes(long safePoint, long commitsFrom, long deletionsFrom) throws RocksDBException {
+        if (cursor == null && isSweepDue(safePoint, deletionsFrom)) {
             cursor = new byte[0];
             sweptAt = safePoint;
+            sweptDeletionsFrom = deletionsFrom;
             notesLeft = 0;
             sweptStamp = writer.stamp();
             tombstones.review(sweptStamp);
@@ -78,7 +80,12 @@ public final class Collector {
             notes.seek(cursor);
             for (int seen = 0; seen < NOTES_PER_CALL && Database.hasEntry(notes); seen++, notes.next()) {
                 Note note = Note.decode(notes.key());
-                if (note.time() >= (note.kind() == Note.Kind.COMMIT ? commitsFrom : safePoint)) {
+                long keptFrom = switch (note.kind()) {
+                    case COMMIT -> commitsFrom;
+                    case DELETION -> deletionsFrom;
+                    case ROLLBACK -> safePoint;
+                };
+                if (note.time() >= keptFrom) {
                     notesLeft++;
                     continue;
                 }
@@ -90,13 +97,14 @@ public final class Collector {
             cursor = Database.hasEntry(notes) ? notes.key() : null;
         }
         if (cursor == null) {
-            tombstones.sweptBelow(sweptAt);
+            tombstones.sweptBelow(sweptDeletionsFrom);
         }
     }
 
     /** The more notes are waiting, the rarer the sweeps, which keeps a long retention time cheap. */
-    private boolean isSweepDue(long safePoint) {
+    private boolean isSweepDue(long safePoint, long deletionsFrom) {
         long rest = Timestamps.ofMillis(SWEEP_MILLIS + notesLeft / NOTES_PER_MILLI_OF_REST);
-        return safePoint > Math.min(sweptAt + rest, Math.max(sweptAt, sweptStamp));
+        boolean holdEnded = sweptDeletionsFrom < Math.min(sweptAt, deletionsFrom);
+        return holdEnded || safePoint > Math.min(sweptAt + rest, Math.max(sweptAt, sweptStamp));
     }
 }

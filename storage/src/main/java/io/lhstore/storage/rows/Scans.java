@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows.Page;
+import io.lhstore.core.io.Rows.Query;
 import io.lhstore.protocol.Keys;
 import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
@@ -13,7 +14,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -36,26 +36,19 @@ public final class Scans {
         this.writer = writer;
     }
 
-    public Page scan(
-            ByteString from,
-            ByteString prefix,
-            long lastPosition,
-            long before,
-            int limit,
-            int bytes,
-            Predicate<ByteString> wanted)
-            throws RocksDBException {
-        ByteString start = Keys.ORDER.compare(from, prefix) < 0 ? prefix : from;
-        byte[] end = endOf(prefix, lastPosition);
+    public Page scan(Query query) throws RocksDBException {
+        ByteString prefix = query.prefix();
+        ByteString start = Keys.ORDER.compare(query.from(), prefix) < 0 ? prefix : query.from();
+        byte[] end = endOf(prefix, query.lastPosition());
         ByteString endKey = UnsafeByteOperations.unsafeWrap(end);
         if (Keys.ORDER.compare(start, endKey) >= 0) {
             return new Page(List.of(), null);
         }
-        NavigableSet<ByteString> staged = stagedKeys(prefix, before);
+        NavigableSet<ByteString> staged = stagedKeys(prefix, query.before());
         try (View view = View.until(end, null);
                 RocksIterator stored = database.rocks.newIterator(view.options)) {
             stored.seek(start.toByteArray());
-            return page(stored, new TreeSet<>(staged.subSet(start, true, endKey, false)), before, limit, bytes, wanted);
+            return page(stored, new TreeSet<>(staged.subSet(start, true, endKey, false)), query);
         }
     }
 
@@ -84,14 +77,7 @@ public final class Scans {
         return end;
     }
 
-    private Page page(
-            RocksIterator stored,
-            NavigableSet<ByteString> staged,
-            long before,
-            int limit,
-            int bytes,
-            Predicate<ByteString> wanted)
-            throws RocksDBException {
+    private Page page(RocksIterator stored, NavigableSet<ByteString> staged, Query query) throws RocksDBException {
         List<Version> versions = new ArrayList<>();
         long size = 0;
         ByteString storedKey = keyOf(stored);
@@ -99,13 +85,15 @@ public final class Scans {
             boolean isStaged =
                     !staged.isEmpty() && (storedKey == null || Keys.ORDER.compare(staged.first(), storedKey) <= 0);
             ByteString key = isStaged ? staged.removeFirst() : storedKey;
-            if (key == null || (seen > 0 && (versions.size() >= limit || size >= bytes || seen >= KEYS_PER_PAGE))) {
+            if (key == null
+                    || (seen > 0
+                            && (versions.size() >= query.limit() || size >= query.bytes() || seen >= KEYS_PER_PAGE))) {
                 return new Page(versions, key);
             }
-            Version version = wanted.test(key)
-                    ? reader.read(isStaged ? reader.newest(key) : new Stored(key, stored.value()), before)
+            Version version = query.wanted().test(key)
+                    ? read(isStaged ? reader.newest(key) : new Stored(key, stored.value()), query)
                     : null;
-            if (version != null && version.value() != null) {
+            if (version != null) {
                 versions.add(version);
                 size += Stored.bytesOf(version);
             }
@@ -114,6 +102,16 @@ public final class Scans {
                 storedKey = keyOf(stored);
             }
         }
+    }
+
+    private @Nullable Version read(@Nullable Stored newest, Query query) throws RocksDBException {
+        Stored found = reader.around(newest, query.before()).before();
+        if (found == null || !query.takes(found.commit(), found.isDeletion())) {
+            return null;
+        }
+        return query.keysOnly()
+                ? new Version(found.key, found.start(), found.commit(), found.isDeletion() ? null : ByteString.EMPTY)
+                : reader.read(found, query.before());
     }
 
     private static @Nullable ByteString keyOf(RocksIterator stored) throws RocksDBException {
