@@ -89,7 +89,7 @@ final class RestoreErrand {
         return plan.build();
     }
 
-    /** The backup that a cluster was restored from is its own too. Format 1 does not say whose it is. */
+    /** The backup that a cluster was restored from is its own too. */
     private void requireOwn() {
         var layout = store.admin().copying().layout();
         boolean origin = layout.jobs().stream()
@@ -97,7 +97,13 @@ final class RestoreErrand {
                 .anyMatch(restore -> restore.getPhase() == RestorePlan.Phase.OPENING
                         && restore.getBackup().equals(plan.getBackup()));
         long own = layout.parameters().getCluster();
-        if (contents.cluster() != 0 && contents.cluster() != own && !origin) {
+        if (origin) {
+            return;
+        } else if (contents.cluster() == 0) {
+            throw new IllegalArgumentException(errand.getUrl() + " does not say which cluster it is a backup of. Name a"
+                    + " newer one. Or restore this one into a new cluster, and once you have checked it there, run"
+                    + " `recover --open-empty` here and import the lost rows");
+        } else if (contents.cluster() != own) {
             throw new IllegalArgumentException("%s is a backup of another cluster (%016x, and this one is %016x)"
                     .formatted(errand.getUrl(), contents.cluster(), own));
         }
