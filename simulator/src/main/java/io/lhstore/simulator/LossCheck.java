@@ -16,17 +16,20 @@ import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.world.Clock;
 import io.lhstore.simulator.world.FrameText;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Violation;
 import io.lhstore.simulator.world.Wires.Port;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 
@@ -59,7 +62,7 @@ final class LossCheck {
     }
 
     private final Cluster cluster;
-    private final boolean clocksAreRight;
+    private final Set<Host> ranAhead = new HashSet<>();
     private final Map<Asked, Request> asked = new HashMap<>();
     private final NavigableMap<Long, Transaction> transactions = new TreeMap<>();
     private final List<Read> reads = new ArrayList<>();
@@ -71,17 +74,19 @@ final class LossCheck {
     /** By key and commit timestamp. */
     private final Map<ByteString, NavigableMap<Long, RowChange.Version>> kept = new LinkedHashMap<>();
 
-    LossCheck(Cluster cluster, boolean clocksAreRight) {
+    LossCheck(Cluster cluster) {
         this.cluster = cluster;
-        this.clocksAreRight = clocksAreRight;
         cluster.wires.tap(this::watch);
     }
 
     private Frame watch(Port from, Port to, Frame frame) {
+        if (from.endpoint() instanceof Host host && host.clock().wallMillis() > Clock.trueMillis(cluster.world)) {
+            ranAhead.add(host);
+        }
         if (from.endpoint() instanceof Client) {
             frame.getRequestsList().forEach(request -> asks(from, request));
-        } else if (to.endpoint() instanceof Client && from.endpoint() instanceof Host host) {
-            frame.getResponsesList().forEach(response -> answers(host, to, frame.getCluster(), response));
+        } else if (to.endpoint() instanceof Client && from.endpoint() instanceof Host) {
+            frame.getResponsesList().forEach(response -> answers(to, frame.getCluster(), response));
         }
         for (PeerMessage message : frame.getPeerList()) {
             note(message.getDirective().getTable().getRecovery());
@@ -126,7 +131,7 @@ final class LossCheck {
         }
     }
 
-    private void answers(Host host, Port client, long generation, Response response) {
+    private void answers(Port client, long generation, Response response) {
         Request request = asked.get(new Asked(client.number(), response.getId()));
         if (request == null) {
             return;
@@ -145,7 +150,7 @@ final class LossCheck {
             Optional<ByteString> value = response.hasValue() ? Optional.of(response.getValue()) : Optional.empty();
             reads.add(new Read(request.getKey(), request.getTimestamp(), value, generation));
         } else if (response.getCode() == Response.Code.OK && of(request).acknowledgedMillis == 0) {
-            of(request).acknowledgedMillis = host.clock().wallMillis();
+            of(request).acknowledgedMillis = Clock.trueMillis(cluster.world);
             of(request).learnCommit(response.getTimestamp());
         }
     }
@@ -222,8 +227,8 @@ final class LossCheck {
                         listed
                                 || isLost(
                                         key,
-                                        (_, lost) ->
-                                                !clocksAreRight || lost.getSinceMillis() <= writer.acknowledgedMillis),
+                                        (_, lost) -> ranAhead.size() > 1
+                                                || lost.getSinceMillis() <= writer.acknowledgedMillis),
                         () -> "P1: lost, and not reported: " + what);
             }
         }

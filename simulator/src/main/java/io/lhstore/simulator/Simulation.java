@@ -18,8 +18,6 @@ import io.lhstore.simulator.world.Processor;
 import io.lhstore.simulator.world.Violation;
 import io.lhstore.simulator.world.Wires.Weather;
 import io.lhstore.simulator.world.World;
-import java.util.Collections;
-import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -157,8 +155,7 @@ public final class Simulation {
     }
 
     private void playDisaster(Workload workload, Nemesis nemesis) {
-        LossCheck losses = new LossCheck(
-                cluster, Collections.disjoint(scenario.faults(), EnumSet.of(Fault.CLOCK, Fault.DELUSION)));
+        LossCheck losses = new LossCheck(cluster);
         workload.expectLosses();
         workload.start();
         nemesis.start();

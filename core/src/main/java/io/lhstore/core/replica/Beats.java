@@ -19,6 +19,7 @@ final class Beats {
         long sharedAt = NEVER;
         long heardAt = NEVER;
         long boot;
+        long wallMillis;
         boolean beating;
     }
 
@@ -52,7 +53,8 @@ final class Beats {
         }
     }
 
-    void receive(int node, long boot) {
+    void receive(int node, RaftMessage heard) {
+        long boot = heard.getBoot();
         Partner partner = partner(node);
         if (partner.boot != boot && partner.heardAt != NEVER) {
             restarted.accept(node);
@@ -61,6 +63,7 @@ final class Beats {
             changed.accept(node);
         }
         partner.boot = boot;
+        partner.wallMillis = heard.getIndex();
         partner.heardAt = context.now();
         partner.beating = true;
     }
@@ -82,16 +85,22 @@ final class Beats {
     /** Call every heartbeat period. A node whose log hangs sends none: it can neither lead nor follow. */
     void tick() {
         boolean sends = areSent() && !context.log.isStalled();
+        RaftMessage timed = beat.toBuilder().setIndex(context.clock.wall()).build();
+        long slowest = Long.MAX_VALUE;
         for (Int2ObjectMap.Entry<Partner> entry : partners.int2ObjectEntrySet()) {
             Partner partner = entry.getValue();
             if (sends && context.now() - partner.sharedAt < 2 * tuning.restMillis()) {
-                context.outbox.send(entry.getIntKey(), beat);
+                context.outbox.send(entry.getIntKey(), timed);
             }
             if (partner.beating && context.now() - partner.heardAt > tuning.electionMillis() / 2) {
                 partner.beating = false;
                 changed.accept(entry.getIntKey());
             }
+            if (partner.beating && partner.wallMillis > 0) {
+                slowest = Math.min(slowest, partner.wallMillis);
+            }
         }
+        context.clock.setWitnessed(slowest == Long.MAX_VALUE ? 0 : Math.min(slowest, context.clock.wall()));
     }
 
     private Partner partner(int node) {

@@ -157,7 +157,7 @@ public final class Replicas {
 
     public void receive(int from, RaftMessage message) {
         if (message.getKind() == RaftMessage.Kind.BEAT) {
-            beats.receive(from, message.getBoot());
+            beats.receive(from, message);
             return;
         }
         if (message.getKind() == RaftMessage.Kind.APPENDED) {

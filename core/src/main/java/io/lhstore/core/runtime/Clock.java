@@ -8,6 +8,7 @@ public final class Clock {
     private long lastTick = Long.MIN_VALUE;
     private long now;
     private long wall;
+    private long witnessed;
     private long resumedAt;
 
     Clock(long longestStep) {
@@ -43,5 +44,17 @@ public final class Clock {
     /** Unix milliseconds, which may jump either way. */
     public long wall() {
         return wall;
+    }
+
+    /**
+     * A Unix time that has passed by this clock and by that of every node whose beats it hears, so one right clock among
+     * them makes it true. 0 while it hears none.
+     */
+    public long witnessed() {
+        return witnessed;
+    }
+
+    public void setWitnessed(long wallMillis) {
+        witnessed = wallMillis;
     }
 }

@@ -154,8 +154,8 @@ final class Cells {
     }
 
     Batch lock(Cell cell, Command.Builder command) {
-        if (Math.abs(context.clock.wall() - stampedMillis) >= STAMP_MILLIS) {
-            stampedMillis = context.clock.wall();
+        if (Math.abs(context.clock.witnessed() - stampedMillis) >= STAMP_MILLIS) {
+            stampedMillis = context.clock.witnessed();
             command.setMillis(stampedMillis);
         }
         Command lock = command.setLock(++lastLockNumber).build();

@@ -22,6 +22,11 @@ public final class Clock {
         return monotonicMillis() + wallOffset;
     }
 
+    /** What a clock that was never upset shows. */
+    public static long trueMillis(World world) {
+        return EPOCH_MILLIS + world.now() / World.MILLI;
+    }
+
     public void setRate(int percent) {
         elapsed = micros();
         since = world.now();
@@ -38,7 +43,7 @@ public final class Clock {
     }
 
     public void correctWall() {
-        wallOffset = EPOCH_MILLIS + world.now() / World.MILLI - monotonicMillis();
+        wallOffset = trueMillis(world) - monotonicMillis();
     }
 
     private long micros() {
