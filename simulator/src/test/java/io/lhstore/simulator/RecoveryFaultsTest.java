@@ -37,6 +37,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -470,6 +471,31 @@ class RecoveryFaultsTest extends Script {
     }
 
     @Test
+    void callsThatWaitForTheLostOracleDoNotShutOutItsRecovery() {
+        settings = settings.with(Setting.REQUEST_LIMIT, 4);
+        start(3, 1);
+        List<Host> lost =
+                List.of(leader(Groups.ORACLE), followers(Groups.ORACLE).getFirst());
+        Host left = followers(Groups.ORACLE).getLast();
+        lost.forEach(Host::destroy);
+        boolean[] asking = {true};
+        keepAskingTheOracle(left, () -> asking[0]);
+
+        recover();
+        asking[0] = false;
+        put("k/", "served");
+    }
+
+    private void keepAskingTheOracle(Host host, BooleanSupplier wanted) {
+        if (wanted.getAsBoolean()) {
+            var _ = ask(
+                    host,
+                    Request.newBuilder().setAdmin(AdminRequest.newBuilder().setAdvanceOracle(1)));
+            world.after(SECOND / 500, () -> keepAskingTheOracle(host, wanted));
+        }
+    }
+
+    @Test
     void thePeriodInDoubtHoldsALostWriteThoughTimestampsRunAhead() {
         startWith(5, 1);
         advanceAnHour();
@@ -482,6 +508,28 @@ class RecoveryFaultsTest extends Script {
         long acknowledged = survivor.clock().wallMillis();
         doomed.forEach(Host::destroy);
         survivor.start();
+
+        assertThat(recover().rebuilt.getFirst().sinceMillis()).isBetween(before, acknowledged);
+        assertThat(peek("k/")).isEmpty();
+    }
+
+    @Test
+    void soItDoesThoughTheLeadersClockRunsAheadAndTheSurvivorLags() {
+        startWith(5, 1);
+        long before = survivor.clock().wallMillis();
+        leader(0).clock().shiftWall(3_600_000);
+        seconds(1);
+        Hold<RaftMessage> late = hold(RaftMessage.class, message -> message.getEntriesCount() > 0)
+                .to(survivor.port());
+        commitAlone("early/", "kept");
+        seconds(1);
+        var early = List.copyOf(late.caught);
+        commitAlone("k/", "lost");
+        long acknowledged = survivor.clock().wallMillis();
+        doomed.forEach(Host::destroy);
+        seconds(1);
+        late.stopCatching();
+        early.forEach(caught -> cluster.wires.inject(caught.from(), caught.to(), caught.frame()));
 
         assertThat(recover().rebuilt.getFirst().sinceMillis()).isBetween(before, acknowledged);
         assertThat(peek("k/")).isEmpty();

@@ -106,6 +106,10 @@ final class Repair {
                 .toList();
         List<NodeLoad> next = placer.complete(kept, host -> !target.contains(host));
         if (next.size() < replicas) {
+            // A host that was only waiting for a lost one gets another try.
+            next = placer.complete(next, host -> true);
+        }
+        if (next.size() < replicas) {
             next = new ArrayList<>(target);
         }
         if (!next.containsAll(target)) {

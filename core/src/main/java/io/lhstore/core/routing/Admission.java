@@ -71,7 +71,9 @@ public final class Admission {
         }
         requests++;
         prewriteBytes += bytesOf(request);
-        if (backlogged || Math.max(requests, context.rows.unfinishedReads()) > limitFor(stage)) {
+        // Calls that wait for a lost group can fill any limit, and only a recovery ends that.
+        boolean recovers = request.getAdmin().hasRecover() || request.getAdmin().hasRecoveryReport();
+        if (backlogged || (Math.max(requests, context.rows.unfinishedReads()) > limitFor(stage) && !recovers)) {
             context.count(Counter.OVERLOAD_REFUSALS);
             call.reply(Code.OVERLOADED, "node " + context.self() + " is overloaded");
         }
