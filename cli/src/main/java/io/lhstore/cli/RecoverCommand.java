@@ -2,15 +2,10 @@ package io.lhstore.cli;
 
 import io.lhstore.bench.ClusterOptions;
 import io.lhstore.cli.text.BadInputException;
-import io.lhstore.cli.text.Escapes;
-import io.lhstore.client.Key;
 import io.lhstore.client.Store;
-import io.lhstore.client.admin.Casualty;
-import io.lhstore.client.admin.Loss;
 import io.lhstore.client.admin.Recovery;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -62,6 +57,9 @@ final class RecoverCommand implements Callable<Integer> {
             description = "Open the buckets that have no survivor without their data. They can't be filled after that.")
     boolean openEmpty;
 
+    @Option(names = "--history", description = "Show the report of every recovery so far, and change nothing.")
+    boolean history;
+
     @Mixin
     final ClusterOptions cluster = new ClusterOptions();
 
@@ -74,7 +72,19 @@ final class RecoverCommand implements Callable<Integer> {
         if (openEmpty && !acceptLoss && !lost.isEmpty()) {
             throw new BadInputException("--open-empty with --lost needs --accept-loss");
         }
+        if (history && (acceptLoss || openEmpty || !lost.isEmpty())) {
+            throw new BadInputException("--history only shows, so it excludes --lost, --accept-loss and --open-empty");
+        }
         try (Store store = cluster.connect()) {
+            if (history) {
+                store.admin()
+                        .recovery()
+                        .last()
+                        .ifPresentOrElse(
+                                RecoveryReports::printHistory,
+                                () -> System.out.println("the cluster was never recovered"));
+                return Exit.DONE;
+            }
             return acceptLoss || openEmpty ? recover(store) : show(store);
         }
     }
@@ -86,18 +96,18 @@ final class RecoverCommand implements Callable<Integer> {
         if (plan == null || plan.isDone()) {
             System.out.println("no group has lost a majority");
             if (plan != null) {
-                print(plan.losses());
-                report(plan);
+                RecoveryReports.print(plan.losses());
+                RecoveryReports.conclude(plan);
             }
             return explain(store.admin().restores().awaiting());
         }
-        print(plan.losses());
+        RecoveryReports.print(plan.losses());
         System.out.println(
                 plan.hasBegun()
                         ? "\n" + plan + ". To wait for it, run `lhstore recover --accept-loss`."
                         : "\nNothing was changed. If a node that is down or a lost disk can be brought back, do that"
                                 + " instead: it loses nothing. Otherwise run `lhstore recover --lost "
-                                + nodes(plan.lost()) + " --accept-loss`.");
+                                + RecoveryReports.nodes(plan.lost()) + " --accept-loss`.");
         return Exit.CHECK_FAILED;
     }
 
@@ -108,7 +118,7 @@ final class RecoverCommand implements Callable<Integer> {
             List<Integer> suspects = recovery.suspects();
             if (recovery.plan(suspects).filter(next -> !next.hasBegun()).isPresent()) {
                 throw new BadInputException("name the nodes whose disks are gone for good, as in --lost "
-                        + nodes(suspects) + ". Without --accept-loss, that shows what it would cost");
+                        + RecoveryReports.nodes(suspects) + ". Without --accept-loss, that shows what it would cost");
             }
         }
         if (plan == null) {
@@ -127,25 +137,16 @@ final class RecoverCommand implements Callable<Integer> {
         if (backup != null && !plan.hasBegun() && !bare.isEmpty()) {
             Refill.check(store, backup, skipUnavailable, bare);
         }
-        print(plan.losses());
+        RecoveryReports.print(plan.losses());
         recovery.begin(plan);
         if (!plan.isDone()) {
             System.out.printf("recovery %x is recorded, and goes on even if this command is stopped%n", plan.id());
         }
         Recovery.Plan done = recovery.await(plan, System.out::println);
         if (!done.losses().equals(plan.losses())) {
-            print(done.losses());
+            RecoveryReports.print(done.losses());
         }
-        report(done);
-    }
-
-    private static void report(Recovery.Plan done) {
-        System.out.printf("%,d groups were rebuilt%n", done.losses().size());
-        done.givenUp()
-                .forEach(node -> System.out.printf(
-                        "node %d is given up: use an empty folder if its machine comes back%n", node));
-        done.casualties().forEach(RecoverCommand::print);
-        System.out.println("no transaction is left undecided");
+        RecoveryReports.conclude(done);
     }
 
     private static int explain(List<Range> awaiting) {
@@ -153,59 +154,9 @@ final class RecoverCommand implements Callable<Integer> {
             return Exit.DONE;
         }
         System.out.println("these hash ranges had no survivor, and serve no keys: "
-                + awaiting.stream().map(RecoverCommand::text).collect(Collectors.joining(", "))
+                + awaiting.stream().map(RecoveryReports::text).collect(Collectors.joining(", "))
                 + ". Fill them with `lhstore recover --accept-loss --backup PLACE`, or open them without their data"
                 + " with `lhstore recover --open-empty`");
         return Exit.CHECK_FAILED;
-    }
-
-    private static String text(Range range) {
-        return "%016x-%016x".formatted(range.first(), range.last());
-    }
-
-    private static void print(List<Loss> losses) {
-        Table table = new Table("GROUP", "HASH RANGE", "DOWN", "EMPTIED", "SURVIVOR", "IN DOUBT");
-        for (Loss loss : losses) {
-            Range range = Range.of(loss.group(), loss.level());
-            table.add(
-                    Groups.name(loss.group()),
-                    Groups.isBucket(loss.group()) ? text(range) : "-",
-                    nodes(loss.down()),
-                    nodes(loss.emptied()),
-                    loss.survivor() == 0 ? "none" : "node " + loss.survivor(),
-                    doubt(loss));
-        }
-        table.print();
-    }
-
-    private static String doubt(Loss loss) {
-        if (!Groups.isBucket(loss.group())) {
-            return "no data";
-        }
-        if (loss.survivor() == 0) {
-            return "all its keys";
-        }
-        return loss.sinceMillis() == 0 ? "any write" : "writes since " + Instant.ofEpochMilli(loss.sinceMillis());
-    }
-
-    private static String nodes(List<Integer> ids) {
-        return ids.isEmpty() ? "-" : ids.stream().sorted().map(String::valueOf).collect(Collectors.joining(","));
-    }
-
-    private static String text(Key key) {
-        return "(" + Escapes.escape(key.row()) + ", " + Escapes.escape(key.column()) + ")";
-    }
-
-    private static void print(Casualty casualty) {
-        System.out.printf(
-                "the transaction that started at %d, with the primary %s and locks on %s, %s%n",
-                casualty.start(),
-                text(casualty.primary()),
-                casualty.locked().stream().map(RecoverCommand::text).collect(Collectors.joining(" ")),
-                switch (casualty.fate()) {
-                    case COMPLETED -> "had committed, and is completed";
-                    case TORN -> "is TORN: it had committed, and its write of the primary is lost";
-                    case ROLLED_BACK -> "shows no commit and is rolled back, though it may have been acknowledged";
-                });
     }
 }

@@ -1,13 +1,22 @@
 package io.lhstore.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.lhstore.client.Key;
 import io.lhstore.server.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,10 +29,14 @@ class RecoverCommandTest {
     private LocalCluster cluster;
     private Cli cli;
 
-    private void start(int replicas) {
+    private void startEmpty(int replicas) {
         cluster = LocalCluster.at(folder.resolve("d"))
                 .up(LocalCluster.Options.forTests().nodes(3).replicas(replicas).buckets(4));
         cli = new Cli(folder, cluster.addresses());
+    }
+
+    private void start(int replicas) {
+        startEmpty(replicas);
         String keys = IntStream.range(0, 200)
                 .mapToObj(i -> "put key" + i + " value" + i + "\n")
                 .collect(Collectors.joining());
@@ -62,6 +75,7 @@ class RecoverCommandTest {
         }
         assertThat(cli.run("verify").ok()).contains("200 keys", "0 problems");
         assertThat(cli.run("recover").ok()).contains("no group has lost a majority");
+        assertThat(cli.run("recover", "--history").ok()).contains("writes since", "6 groups were rebuilt");
     }
 
     @Test
@@ -86,6 +100,52 @@ class RecoverCommandTest {
 
         cli.run("recover", "--lost", "3", "--accept-loss", "--backup", "saved").ok();
         assertThat(cli.run("scan").ok()).isEqualTo(before);
+    }
+
+    @Test
+    void aBackupThatNamesNoClusterRefillsOnlyTheOneThatWasRestoredFromIt() throws IOException {
+        startEmpty(1);
+        saveInFormat1("origin", "ours");
+        saveInFormat1("stranger", "theirs");
+        cli.run("restore", "origin").ok();
+        String before = cli.run("scan").ok();
+        assertThat(before.lines()).hasSize(200);
+        cluster.kill(3);
+        Files.move(cluster.data(3), folder.resolve("lost"));
+        cluster.start(3);
+
+        cli.run("recover", "--lost", "3", "--accept-loss", "--backup", "stranger")
+                .fails(2, "does not say which cluster");
+        cli.run("recover", "--lost", "3", "--accept-loss", "--backup", "origin").ok();
+        assertThat(cli.run("scan").ok()).isEqualTo(before);
+    }
+
+    private void saveInFormat1(String name, String value) throws IOException {
+        Path place = Files.createDirectory(folder.resolve(name));
+        List<String> rows = IntStream.range(0, 200)
+                .mapToObj(i -> "key" + i)
+                .sorted(Comparator.comparing(
+                        row -> Key.of(row).encoded(), ByteString.unsignedLexicographicalComparator()))
+                .toList();
+        String part = "part-000000.jsonl.gz";
+        try (var out = new GZIPOutputStream(Files.newOutputStream(place.resolve(part)))) {
+            for (String row : rows) {
+                out.write("{\"row\":\"%s\",\"value\":\"%s\"}\n"
+                        .formatted(row, value)
+                        .getBytes(UTF_8));
+            }
+        }
+        Files.writeString(place.resolve("manifest.json"), "{\"format\":1,\"timestamp\":1,\"keys\":200,\"parts\":1}");
+        Files.writeString(place.resolve("SHA256SUMS"), sum(place, "manifest.json") + sum(place, part));
+    }
+
+    private static String sum(Path place, String file) throws IOException {
+        try {
+            byte[] sum = MessageDigest.getInstance("SHA-256").digest(Files.readAllBytes(place.resolve(file)));
+            return HexFormat.of().formatHex(sum) + "  " + file + "\n";
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError(e);
+        }
     }
 
     @Test

@@ -1,8 +1,10 @@
 package io.lhstore.protocol;
 
+import io.lhstore.protocol.wire.Lineage;
 import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.RecoveryPlanOrBuilder;
+import io.lhstore.protocol.wire.StrandedTransaction;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,28 @@ public final class RecoveryPlans {
         return plan.getGroupsList().stream()
                 .filter(lost -> lost.getGroup() == group && lost.getHost() != 0)
                 .findFirst();
+    }
+
+    /**
+     * The plan as it is recorded in place of the last one, whose report it keeps. That one may have gone on since this was
+     * made, so only whoever records it knows which verdicts it has to take over.
+     */
+    public static RecoveryPlan succeed(RecoveryPlan last, RecoveryPlan plan) {
+        RecoveryPlan.Builder next = plan.toBuilder().clearTransactions().clearEarlier();
+        if (isRunning(last)) {
+            last.getTransactionsList().stream()
+                    .filter(StrandedTransaction::getDecided)
+                    .forEach(next::addTransactions);
+        }
+        if (last.hasLineage()) {
+            Lineage lineage = last.getLineage();
+            Lineage.Builder own = lineage.toBuilder()
+                    .clearGenerations()
+                    .addGenerations(lineage.getGenerations(lineage.getGenerationsCount() - 1));
+            next.addAllEarlier(last.getEarlierList())
+                    .addEarlier(last.toBuilder().clearEarlier().setLineage(own));
+        }
+        return next.build();
     }
 
     /** For people. */

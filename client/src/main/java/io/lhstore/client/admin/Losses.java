@@ -14,7 +14,6 @@ import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.RecoveryPlan.Stage;
-import io.lhstore.protocol.wire.StrandedTransaction;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -126,7 +125,7 @@ final class Losses {
                 && (survivor == null || survivor.replica.getLastIndex() >= planned.getIndex());
     }
 
-    /** It takes over what an unfinished one has done, so that the report is whole. */
+    /** It takes over the groups of an unfinished one, so that the report is whole. */
     RecoveryPlan plan(long id) {
         refuseUnfit();
         int lastMember = layout.members().stream().mapToInt(Member::getId).max().orElseThrow();
@@ -144,9 +143,6 @@ final class Losses {
                                     && !Generations.isReplaced(earlier.getIndex(), loss.getIndex())))
                     .forEach(earlier ->
                             groups.add(earlier.toBuilder().clearHost().build()));
-            last.getTransactionsList().stream()
-                    .filter(StrandedTransaction::getDecided)
-                    .forEach(plan::addTransactions);
         }
         groups.sort(Comparator.comparingInt(LostGroup::getGroup));
         return plan.addAllGroups(groups).build();

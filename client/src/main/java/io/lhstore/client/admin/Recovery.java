@@ -91,6 +91,13 @@ public final class Recovery {
                     .toList();
         }
 
+        /** The recoveries before it, oldest first, once it has begun. One that is not done was taken over by the next. */
+        public List<Plan> earlier() {
+            return recorded.getEarlierList().stream()
+                    .map(plan -> new Plan(plan, true, null))
+                    .toList();
+        }
+
         /** Its stage, for people. */
         @Override
         public String toString() {
@@ -228,7 +235,12 @@ public final class Recovery {
                     ? now.recorded.getStep() > seen.recorded.getStep()
                     : Lineages.includes(now.recorded.getLineage(), seen.id());
             if (later) {
-                seen = now;
+                // It may have ended, and another begun, between two looks.
+                long awaited = seen.id();
+                seen = now.earlier().stream()
+                        .filter(earlier -> earlier.id() == awaited && earlier.isDone())
+                        .findFirst()
+                        .orElse(now);
                 poll = 0;
                 progress.accept(seen);
             }

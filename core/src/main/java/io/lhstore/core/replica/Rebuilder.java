@@ -145,8 +145,9 @@ public final class Rebuilder {
 
     /** Every entry is given as changed, since a node may have followed the lost history further than this one. */
     private Table table() {
-        Table.Builder table =
-                context.layout.since(0).toBuilder().setVersion(first).setRecovery(plan);
+        Table.Builder table = context.layout.since(0).toBuilder()
+                .setVersion(first)
+                .setRecovery(RecoveryPlans.succeed(context.layout.recovery(), plan));
         List<Integer> down = RecoveryPlans.givenUp(plan);
         table.getPlacementsBuilderList().forEach(placement -> placement.setVersion(first));
         table.getMembersBuilderList().stream()

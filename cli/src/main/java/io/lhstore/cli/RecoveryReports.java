@@ -1,0 +1,109 @@
+package io.lhstore.cli;
+
+import io.lhstore.cli.text.Escapes;
+import io.lhstore.client.Key;
+import io.lhstore.client.admin.Casualty;
+import io.lhstore.client.admin.Loss;
+import io.lhstore.client.admin.Recovery;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Range;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Prints what recoveries cost. */
+final class RecoveryReports {
+    private RecoveryReports() {}
+
+    /** Somebody's command may have been stopped before it printed an earlier report, so those are named too. */
+    static void conclude(Recovery.Plan done) {
+        report(done);
+        done.earlier().stream()
+                .filter(Recovery.Plan::isDone)
+                .forEach(earlier -> System.out.printf(
+                        "the earlier recovery %x rebuilt %,d groups and listed %,d transactions: `lhstore recover"
+                                + " --history` shows its report%n",
+                        earlier.id(),
+                        earlier.losses().size(),
+                        earlier.casualties().size()));
+    }
+
+    static void printHistory(Recovery.Plan last) {
+        for (Recovery.Plan earlier : last.earlier()) {
+            printWhole(
+                    earlier,
+                    earlier.isDone()
+                            ? earlier.toString()
+                            : "recovery %x was taken over by the next".formatted(earlier.id()));
+            System.out.println();
+        }
+        printWhole(last, last.toString());
+    }
+
+    private static void printWhole(Recovery.Plan plan, String heading) {
+        System.out.println(heading);
+        print(plan.losses());
+        if (plan.isDone()) {
+            report(plan);
+        }
+    }
+
+    private static void report(Recovery.Plan done) {
+        System.out.printf("%,d groups were rebuilt%n", done.losses().size());
+        done.givenUp()
+                .forEach(node -> System.out.printf(
+                        "node %d is given up: use an empty folder if its machine comes back%n", node));
+        done.casualties().forEach(RecoveryReports::print);
+        System.out.println("no transaction is left undecided");
+    }
+
+    static String text(Range range) {
+        return "%016x-%016x".formatted(range.first(), range.last());
+    }
+
+    static void print(List<Loss> losses) {
+        Table table = new Table("GROUP", "HASH RANGE", "DOWN", "EMPTIED", "SURVIVOR", "IN DOUBT");
+        for (Loss loss : losses) {
+            Range range = Range.of(loss.group(), loss.level());
+            table.add(
+                    Groups.name(loss.group()),
+                    Groups.isBucket(loss.group()) ? text(range) : "-",
+                    nodes(loss.down()),
+                    nodes(loss.emptied()),
+                    loss.survivor() == 0 ? "none" : "node " + loss.survivor(),
+                    doubt(loss));
+        }
+        table.print();
+    }
+
+    private static String doubt(Loss loss) {
+        if (!Groups.isBucket(loss.group())) {
+            return "no data";
+        }
+        if (loss.survivor() == 0) {
+            return "all its keys";
+        }
+        return loss.sinceMillis() == 0 ? "any write" : "writes since " + Instant.ofEpochMilli(loss.sinceMillis());
+    }
+
+    static String nodes(List<Integer> ids) {
+        return ids.isEmpty() ? "-" : ids.stream().sorted().map(String::valueOf).collect(Collectors.joining(","));
+    }
+
+    private static String text(Key key) {
+        return "(" + Escapes.escape(key.row()) + ", " + Escapes.escape(key.column()) + ")";
+    }
+
+    private static void print(Casualty casualty) {
+        System.out.printf(
+                "the transaction that started at %d, with the primary %s and locks on %s, %s%n",
+                casualty.start(),
+                text(casualty.primary()),
+                casualty.locked().stream().map(RecoveryReports::text).collect(Collectors.joining(" ")),
+                switch (casualty.fate()) {
+                    case COMPLETED -> "had committed, and is completed";
+                    case TORN -> "is TORN: it had committed, and its write of the primary is lost";
+                    case ROLLED_BACK -> "shows no commit and is rolled back, though it may have been acknowledged";
+                });
+    }
+}
