@@ -44,6 +44,17 @@ def test_listings_and_scans_show_own_writes_over_many_pages(store, row):
         }
 
 
+def test_changes_lead_from_one_snapshot_to_a_later_one(store, row):
+    put_all(store, {(row, "kept"): b"1", (row, "gone"): b"1"})
+    with store.snapshot() as before:
+        put_all(store, {(row, "new"): b""})
+        store.transact(lambda tx: tx.delete(row, "gone"))
+        with store.snapshot() as after:
+            assert list(after.changes(before.timestamp(), row_prefix=row)) == [(row, "gone", None), (row, "new", b"")]
+            with pytest.raises(ValueError, match="earlier"):
+                list(before.changes(after.timestamp()))
+
+
 def test_names_come_back_in_the_type_asked_for_and_any_bytes_survive(store, row):
     put_all(store, {(row, b"\xff\0"): b"x"})
     with store.snapshot() as snapshot:

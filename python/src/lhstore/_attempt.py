@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable
 from typing import Any, TypeVar
 
 from lhstore._cluster import Cluster, RecoveredError, back_off, failure
@@ -95,8 +95,7 @@ class Attempt:
         return pages()
 
     def scan_pages(self, row_prefix: Name, column_prefix: Name) -> AsyncIterator[list[tuple[Any, Any, bytes]]]:
-        """The rows and columns are bytes if either prefix is."""
-        name = decode if isinstance(row_prefix, str) and isinstance(column_prefix, str) else bytes
+        name = _naming(row_prefix, column_prefix)
         rows, columns = encode(row_prefix), encode(column_prefix)
         own = {
             k: v for k, v in self._open_writes().values.items() if k[0].startswith(rows) and k[1].startswith(columns)
@@ -106,6 +105,21 @@ class Attempt:
             async for items in self._pages({"row_prefix": rows, "column_prefix": columns}):
                 yield [(name(i.row), name(i.column), unpack(i.value)) for i in items if (i.row, i.column) not in own]
             yield [(name(row), name(column), value) for (row, column), value in own.items() if value is not None]
+
+        return pages()
+
+    def change_pages(
+        self, since: int, row_prefix: Name, column_prefix: Name
+    ) -> AsyncIterator[list[tuple[Any, Any, bytes | None]]]:
+        """Named as in a scan. A transaction's own writes are not among them."""
+        name = _naming(row_prefix, column_prefix)
+        wanted = {"since": since, "row_prefix": encode(row_prefix), "column_prefix": encode(column_prefix)}
+
+        async def pages() -> AsyncIterator[list[tuple[Any, Any, bytes | None]]]:
+            if not 0 <= since <= await self.start():
+                raise ValueError(f"changes are read from an earlier snapshot, and {since} is none")
+            async for items in self._pages(wanted):
+                yield [(name(i.row), name(i.column), None if i.deleted else unpack(i.value)) for i in items]
 
         return pages()
 
@@ -237,7 +251,7 @@ class Attempt:
             except RecoveredError:
                 self.beaten = False
 
-    async def _pages(self, page: dict[str, bytes]) -> AsyncIterator[Message]:
+    async def _pages(self, page: dict[str, Any]) -> AsyncIterator[Message]:
         await self.start()
         request = Request(coordinate={"page": page})
         while True:
@@ -286,6 +300,11 @@ class Attempts:
             if self._failures > _FREE_FAILURES:
                 await back_off(self._failures - _FREE_FAILURES)
         return True
+
+
+def _naming(row_prefix: Name, column_prefix: Name) -> Callable[[bytes], Name]:
+    """Rows and columns are bytes if either prefix is."""
+    return decode if isinstance(row_prefix, str) and isinstance(column_prefix, str) else bytes
 
 
 def _key(name: tuple[Name, Name]) -> Key:

@@ -113,6 +113,20 @@ class Snapshot:
         """Each `(row, column, value)` once, in no useful order. Rows and columns are bytes if a prefix is."""
         return self._loop.items(self._attempt.scan_pages(row_prefix, column_prefix))
 
+    @overload
+    def changes(
+        self, since: int, *, row_prefix: str = "", column_prefix: str = ""
+    ) -> Iterator[tuple[str, str, bytes | None]]: ...
+    @overload
+    def changes(
+        self, since: int, *, row_prefix: bytes = b"", column_prefix: bytes = b""
+    ) -> Iterator[tuple[bytes, bytes, bytes | None]]: ...
+    def changes(
+        self, since: int, *, row_prefix: Name = "", column_prefix: Name = ""
+    ) -> Iterator[tuple[Name, Name, bytes | None]]:
+        """As `scan`, for the keys that were written or deleted since that snapshot. A deleted key's value is None."""
+        return self._loop.items(self._attempt.change_pages(since, row_prefix, column_prefix))
+
     def close(self) -> None:
         if self._loop.usable:
             self._loop.run(aio.Snapshot(self._attempt).close)

@@ -89,6 +89,19 @@ class Snapshot(_Resource):
     def scan(self, *, row_prefix: Name = "", column_prefix: Name = "") -> AsyncIterator[tuple[Name, Name, bytes]]:
         return _items(self._attempt.scan_pages(row_prefix, column_prefix))
 
+    @overload
+    def changes(
+        self, since: int, *, row_prefix: str = "", column_prefix: str = ""
+    ) -> AsyncIterator[tuple[str, str, bytes | None]]: ...
+    @overload
+    def changes(
+        self, since: int, *, row_prefix: bytes = b"", column_prefix: bytes = b""
+    ) -> AsyncIterator[tuple[bytes, bytes, bytes | None]]: ...
+    def changes(
+        self, since: int, *, row_prefix: Name = "", column_prefix: Name = ""
+    ) -> AsyncIterator[tuple[Name, Name, bytes | None]]:
+        return _items(self._attempt.change_pages(since, row_prefix, column_prefix))
+
     async def close(self) -> None:
         self._attempt.close()
 

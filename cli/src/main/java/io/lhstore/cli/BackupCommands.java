@@ -63,7 +63,7 @@ final class BackupCommands {
         @Override
         Backups.Progress run(Store store, Backups backups, String url) {
             Backups chosen = backups.skippingUnavailable(skipUnavailable);
-            return source.at == null ? chosen.save(url) : chosen.save(url, source.at);
+            return source.at == null ? chosen.save(url) : chosen.save(url, source.at.timestamp(store));
         }
 
         @Override

@@ -53,14 +53,20 @@ final class HoldCommands {
         @Mixin
         final SnapshotOptions source = new SnapshotOptions();
 
+        @Option(
+                names = "--deletions-only",
+                description = "Keep only what `changes --from` needs: a record of each later deletion, and no old value.")
+        boolean deletionsOnly;
+
         @Override
         public Integer call() {
             try (Store store = source.connect();
                     Snapshot snapshot = source.open(store)) {
-                System.out.println(store.admin()
-                        .holds()
-                        .create(term.name, snapshot, term.time)
-                        .timestamp());
+                Holds holds = store.admin().holds();
+                Holds.Hold hold = deletionsOnly
+                        ? holds.keepDeletions(term.name, snapshot.timestamp(), term.time)
+                        : holds.create(term.name, snapshot, term.time);
+                System.out.println(hold.timestamp());
                 return Exit.DONE;
             }
         }
@@ -103,7 +109,7 @@ final class HoldCommands {
         int run(Admin admin) {
             for (Holds.Hold hold : admin.holds().list()) {
                 System.out.println(hold.name() + "\t" + hold.timestamp() + "\t"
-                        + hold.until().truncatedTo(ChronoUnit.SECONDS));
+                        + hold.until().truncatedTo(ChronoUnit.SECONDS) + (hold.deletionsOnly() ? "\tdeletions only" : ""));
             }
             return Exit.DONE;
         }

@@ -41,6 +41,7 @@ public final class Main {
             KeyCommands.Delete.class,
             ListingCommand.Row.class,
             ListingCommand.Scan.class,
+            ChangesCommand.class,
             TxnCommand.class,
             KeyCommands.Outcome.class,
             StatusCommand.class,

@@ -10,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** Which keys {@code scan} and {@code export} read. */
+/** Which keys {@code scan}, {@code export} and {@code changes} read. */
 final class ScanOptions {
     @Option(
             names = "--part",

@@ -12,15 +12,19 @@ final class SnapshotOptions {
     @Mixin
     final ClusterOptions cluster = new ClusterOptions();
 
-    @Option(names = "--at", paramLabel = "TS", description = "Read what committed below this timestamp. Default: now.")
+    @Option(
+            names = "--at",
+            paramLabel = "TS",
+            converter = Moment.Converter.class,
+            description = "Read what committed before " + Moment.FORMS + ". Default: now.")
     @Nullable
-    Long at;
+    Moment at;
 
     Store connect() {
         return cluster.connect();
     }
 
     Snapshot open(Store store) {
-        return at == null ? store.snapshot() : store.snapshotAt(at);
+        return at == null ? store.snapshot() : store.snapshotAt(at.timestamp(store));
     }
 }

@@ -12,11 +12,18 @@ import java.util.List;
 
 /** What a scan's filter means, on a node and in a client. */
 public final class ScanFilters {
+    private static final long RECENT_MILLIS = 5000;
+
     private ScanFilters() {}
 
     /** What a scan or a request for changes asks for. */
     public static Request.Scan scanOf(RequestOrBuilder request) {
         return request.hasChanges() ? request.getChanges() : request.getScan();
+    }
+
+    /** Whether the changes since then are those of the last few seconds, which a follower asks for. */
+    public static boolean isRecent(long since, long now) {
+        return since != 0 && now - since < Timestamps.ofMillis(RECENT_MILLIS);
     }
 
     /** The last position to read, in a bucket that ends there. */

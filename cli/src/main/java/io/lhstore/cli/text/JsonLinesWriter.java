@@ -17,10 +17,32 @@ public final class JsonLinesWriter implements Closeable {
     }
 
     public void write(Key key, byte[] value) throws IOException {
+        begin(key);
+        writeField(Field.VALUE, value);
+        end();
+    }
+
+    public void writeDeletion(Key key) throws IOException {
+        begin(key);
+        json.writeBooleanField("deleted", true);
+        end();
+    }
+
+    /** Sends on all lines so far. The timestamp is a string, since many readers of JSON round such large numbers. */
+    public void writeComplete(long timestamp) throws IOException {
+        json.writeStartObject();
+        json.writeStringField("complete", Long.toString(timestamp));
+        end();
+        json.flush();
+    }
+
+    private void begin(Key key) throws IOException {
         json.writeStartObject();
         writeField(Field.ROW, key.row());
         writeField(Field.COLUMN, key.column());
-        writeField(Field.VALUE, value);
+    }
+
+    private void end() throws IOException {
         json.writeEndObject();
         json.writeRaw('\n');
     }

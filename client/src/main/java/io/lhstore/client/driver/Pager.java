@@ -19,6 +19,10 @@ public final class Pager {
 
     private static final int PAGE_KEYS = 4096;
 
+    // Rows are hashed, so after a small page the next ones are small too, and more of them fit in the same memory.
+    private static final int SMALL_PAGE_BYTES = 32 << 10;
+    private static final int SMALL_PAGES_AHEAD = 256;
+
     interface Pages {
         CompletableFuture<Page> fetch(ByteString prefix, ByteString from, int limit);
     }
@@ -28,20 +32,32 @@ public final class Pager {
     private final Pages pages;
     private final Iterator<ByteString> prefixes;
     private final ByteString from;
+    private final boolean sparse;
     private final Deque<Cursor> cursors = new ArrayDeque<>();
+    private int ahead = PREFIXES_AHEAD;
 
     /** The prefixes are in key order. Keys before {@code from} are left out. */
     Pager(Pages pages, List<ByteString> prefixes, ByteString from) {
+        this(pages, prefixes.iterator(), from, false);
+    }
+
+    private Pager(Pages pages, Iterator<ByteString> prefixes, ByteString from, boolean sparse) {
         this.pages = pages;
-        this.prefixes = prefixes.iterator();
+        this.prefixes = prefixes;
         this.from = from;
+        this.sparse = sparse;
+    }
+
+    /** For many stretches of which most take one page. The first key of each stands for its prefix. */
+    static Pager sparse(Pages pages, Iterator<ByteString> firstKeys, ByteString from) {
+        return new Pager(pages, firstKeys, from, true);
     }
 
     /** With values as they are stored. A page may be empty, and null is the end. */
     public @Nullable List<Response.Entry> next() {
-        while (cursors.size() < PREFIXES_AHEAD && prefixes.hasNext()) {
+        while (cursors.size() < ahead && prefixes.hasNext()) {
             ByteString prefix = prefixes.next();
-            cursors.add(new Cursor(prefix, pages.fetch(prefix, firstKey(prefix), FIRST_PAGE_KEYS)));
+            cursors.add(new Cursor(prefix, pages.fetch(prefix, firstKey(prefix), sparse ? PAGE_KEYS : FIRST_PAGE_KEYS)));
         }
         if (cursors.isEmpty()) {
             return null;
@@ -56,7 +72,14 @@ public final class Pager {
         if (following != null) {
             cursors.addFirst(following);
         }
+        if (sparse) {
+            ahead = isSmall(fetched) ? Math.min(2 * ahead, SMALL_PAGES_AHEAD) : PREFIXES_AHEAD;
+        }
         return fetched.entries();
+    }
+
+    private static boolean isSmall(Page page) {
+        return page.entries().stream().mapToInt(Response.Entry::getSerializedSize).sum() < SMALL_PAGE_BYTES;
     }
 
     /** A request is routed by a whole position, so a shorter prefix is padded. */

@@ -1,5 +1,9 @@
 package io.lhstore.client.driver;
 
+import io.lhstore.protocol.wire.ScanFilter;
+import java.util.stream.Stream;
+import java.util.Iterator;
+import io.lhstore.protocol.Lh;
 import com.google.protobuf.ByteString;
 import io.lhstore.client.Gap;
 import io.lhstore.client.Gaps;
@@ -24,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class ScanPages implements Pager.Pages {
     private static final int FIRST_BYTE_SHIFT = Long.SIZE - Byte.SIZE;
 
+    /** Changes are read in stretches of about a bucket, and in at least 2 to the power of this if they may be many. */
+    private static final int LEVEL_FOR_MANY = 10;
+
     private final Driver driver;
     private final long timestamp;
     private final Scan scan;
@@ -31,11 +38,15 @@ public final class ScanPages implements Pager.Pages {
     /** Null for a plain scan. */
     private final Request.@Nullable Scan changes;
 
+    /** The positions of one stretch differ only in these bits. */
+    private final long stretchMask;
+
     ScanPages(Driver driver, long timestamp, Scan scan) {
-        this(driver, timestamp, scan, null);
+        this(driver, timestamp, scan, null, Byte.SIZE);
     }
 
-    private ScanPages(Driver driver, long timestamp, Scan scan, Request.@Nullable Scan changes) {
+    private ScanPages(Driver driver, long timestamp, Scan scan, Request.@Nullable Scan changes, int level) {
+ stretchMask = -1L >>> level;
         this.driver = driver;
         this.timestamp = timestamp;
         this.scan = scan;
@@ -50,7 +61,24 @@ public final class ScanPages implements Pager.Pages {
         }
         Request.Scan changes =
                 Request.Scan.newBuilder().setSince(since).setKeysOnly(keysOnly).build();
-        return new Pager(new ScanPages(driver, timestamp, scan, changes), prefixes(scan), scan.from());
+        int buckets = driver.await(engine -> CompletableFuture.completedFuture(engine.image()));
+        int level = Math.max(Lh.level(buckets), ScanFilters.isRecent(since, timestamp) ? 0 : LEVEL_FOR_MANY);
+        ScanPages pages = new ScanPages(driver, timestamp, scan, changes, level);
+        return Pager.sparse(pages, pages.stretches(), scan.from());
+    }
+
+    /** The first key of each. */
+    private Iterator<ByteString> stretches() {
+        return Stream.iterate(
+                        ScanFilters.isBeyond(scan.filter(), scan.from()) ? null : scan.from(),
+                        Objects::nonNull,
+                        start -> lastOf(start) == scan.filter().getLast() ? null : Keys.startOf(lastOf(start) + 1))
+                .iterator();
+    }
+
+    /** The last position to read in the key's stretch. */
+    private long lastOf(ByteString key) {
+        return ScanFilters.last(scan.filter(), Keys.position(key) | stretchMask);
     }
 
     public static Pager of(Driver driver, long timestamp, Scan scan) {
@@ -70,13 +98,13 @@ public final class ScanPages implements Pager.Pages {
     @Override
     public CompletableFuture<Page> fetch(ByteString prefix, ByteString from, int limit) {
         Request.Builder request = Request.newBuilder().setKey(from).setTimestamp(timestamp);
+        ScanFilter filter = scan.filter().toBuilder().setLast(lastOf(from)).build();
         (changes == null
-                        ? request.getScanBuilder()
+                        ? request.getScanBuilder().setPrefix(prefix)
                         : request.getChangesBuilder().mergeFrom(changes))
-                .setPrefix(prefix)
                 .setLimit(limit)
-                .setFilter(scan.filter());
-        CompletableFuture<Page> page = ask(request).thenApply(this::page);
+                .setFilter(filter);
+        CompletableFuture<Page> page = ask(request).thenApply(response -> page(response, filter));
         Gaps gaps = scan.gaps();
         return gaps == null
                 ? page
@@ -85,7 +113,7 @@ public final class ScanPages implements Pager.Pages {
                         : CompletableFuture.failedFuture(failure));
     }
 
-    private Page page(Response response) {
+    private Page page(Response response, ScanFilter filter) {
         Gaps gaps = scan.gaps();
         if (gaps != null) {
             response.getGapsList().forEach(gap -> gaps.add(Gap.decode(gap)));
@@ -93,9 +121,9 @@ public final class ScanPages implements Pager.Pages {
         ByteString resume = response.getResume();
         return new Page(
                 response.getEntriesList().stream()
-                        .filter(entry -> ScanFilters.accepts(scan.filter(), entry.getKey()))
+                        .filter(entry -> ScanFilters.accepts(filter, entry.getKey()))
                         .toList(),
-                resume.isEmpty() || ScanFilters.isBeyond(scan.filter(), resume) ? ByteString.EMPTY : resume);
+                resume.isEmpty() || ScanFilters.isBeyond(filter, resume) ? ByteString.EMPTY : resume);
     }
 
     /** If no node gives the table either, it is not one bucket that is unavailable, and the scan fails. */
@@ -106,7 +134,7 @@ public final class ScanPages implements Pager.Pages {
                     layout.apply(response.getTable());
                     Placement bucket = Objects.requireNonNull(layout.placement(layout.owner(Keys.hash(from))));
                     long first = Keys.position(from);
-                    long end = ScanFilters.last(scan.filter(), first | -1L >>> Byte.SIZE);
+                    long end = lastOf(from);
                     long bucketEnd =
                             Range.of(bucket.getGroup(), bucket.getLevel()).last();
                     long last = Long.compareUnsigned(bucketEnd, end) < 0 ? bucketEnd : end;

@@ -164,6 +164,11 @@ public final class Engine {
         return router.featureLevel();
     }
 
+    /** How many buckets it knows the file to have. */
+    public int image() {
+        return router.image();
+    }
+
     public Statistics statistics() {
         return tally.statistics(router.image());
     }

@@ -188,7 +188,8 @@ public final class EngineCoordinator implements Coordinator {
             scan.getFilterBuilder().setRowPrefix(page.getRowPrefix()).setColumnPrefix(page.getColumnPrefix());
         }
         ByteString from = Keys.ORDER.compare(page.getResume(), first) > 0 ? page.getResume() : first;
-        return engine.call(Engine.request(from, timestamp).setScan(scan), deadline)
+        Request.Builder request = Engine.request(from, timestamp);
+        return engine.call(page.hasSince() ? request.setChanges(scan.setSince(page.getSince())) : request.setScan(scan), deadline)
                 .thenApply(response -> {
                     if (response.getCode() != Code.OK) {
                         throw Engine.failure(response);
@@ -199,6 +200,7 @@ public final class EngineCoordinator implements Coordinator {
                                 .setRow(ByteString.copyFrom(Keys.row(entry.getKey())))
                                 .setColumn(ByteString.copyFrom(Keys.column(entry.getKey())))
                                 .setValue(entry.getValue())
+                                .setDeleted(entry.getDeleted())
                                 .build());
                     }
                     return Response.newBuilder()

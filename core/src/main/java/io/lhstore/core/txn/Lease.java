@@ -86,6 +86,19 @@ final class Lease {
         return true;
     }
 
+    /** The same for a read that is no reason to take or keep a lease. */
+    boolean coversInPassing(long snapshot) {
+        long until = keptUntil;
+        boolean covered = isKept() && covers(snapshot);
+        keptUntil = until;
+        return covered;
+    }
+
+    /** The newest that this node has had from the oracle. */
+    long newestTimestamp() {
+        return oracle.newest();
+    }
+
     /** Runs the action after a confirmation round, which also renews the lease. */
     void confirm(Runnable action) {
         tenure.confirm(renewal(action));

@@ -68,11 +68,15 @@ public final class Scans {
             return;
         }
         context.count(Counter.SCANS);
-        context.hotRows.reads().count(call.request().getKey());
+        boolean changes = call.request().hasChanges();
+        if (!changes) {
+            context.hotRows.reads().count(call.request().getKey());
+        }
         long snapshot = call.request().getTimestamp();
         marks.scan(scanOf(call.request()).getPrefix(), snapshot);
         long lastLock = cells.lastLockNumber();
-        if (lease.covers(snapshot)) {
+        // A follower asks every bucket again and again, and must not keep the leases of idle ones going.
+ if (changes ? lease.coversInPassing(snapshot) : lease.covers(snapshot)) {
             awaitLocks(call, lastLock);
         } else {
             lease.confirm(() -> awaitLocks(call, lastLock));
@@ -144,7 +148,8 @@ public final class Scans {
                 answer.accept(page);
             }
         });
-        if (listing) {
+        // Recent changes are as many as the writes, and their reader can't yield without falling behind for good.
+        if (listing || ScanFilters.isRecent(call.request().getChanges().getSince(), lease.newestTimestamp())) {
             context.rows.read(read, page -> page.build().getSerializedSize(), done);
         } else {
             queue.run(call, read, done);
