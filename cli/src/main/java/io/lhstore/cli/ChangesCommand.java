@@ -54,7 +54,8 @@ final class ChangesCommand implements Callable<Integer> {
 
     @Option(
             names = "--follow",
-            description = "Go on until stopped. After each round, {\"complete\":\"TS\"} gives the --from to go on from.")
+            description =
+                    "Go on until stopped. After each round, {\"complete\":\"TS\"} gives the --from to go on from.")
     boolean follow;
 
     @Mixin

@@ -55,7 +55,8 @@ final class HoldCommands {
 
         @Option(
                 names = "--deletions-only",
-                description = "Keep only what `changes --from` needs: a record of each later deletion, and no old value.")
+                description =
+                        "Keep only what `changes --from` needs: a record of each later deletion, and no old value.")
         boolean deletionsOnly;
 
         @Override
@@ -109,7 +110,8 @@ final class HoldCommands {
         int run(Admin admin) {
             for (Holds.Hold hold : admin.holds().list()) {
                 System.out.println(hold.name() + "\t" + hold.timestamp() + "\t"
-                        + hold.until().truncatedTo(ChronoUnit.SECONDS) + (hold.deletionsOnly() ? "\tdeletions only" : ""));
+                        + hold.until().truncatedTo(ChronoUnit.SECONDS)
+                        + (hold.deletionsOnly() ? "\tdeletions only" : ""));
             }
             return Exit.DONE;
         }

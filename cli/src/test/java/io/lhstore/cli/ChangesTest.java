@@ -1,8 +1,5 @@
 package io.lhstore.cli;
 
-import org.junit.jupiter.api.Order;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.TestMethodOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -28,7 +25,10 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -47,7 +47,11 @@ class ChangesTest {
     @BeforeAll
     static void start() {
         cluster = LocalCluster.at(folder.resolve("cluster"))
-                .up(LocalCluster.Options.forTests().nodes(1).replicas(1).buckets(11).retention(Duration.ofMinutes(10)));
+                .up(LocalCluster.Options.forTests()
+                        .nodes(1)
+                        .replicas(1)
+                        .buckets(11)
+                        .retention(Duration.ofMinutes(10)));
         store = cluster.builder().connect();
         cli = new Cli(folder, cluster.addresses());
     }
@@ -62,7 +66,8 @@ class ChangesTest {
     void thePartsAddUpAndAReadGoesOnAfterAKey() {
         put(IntStream.range(0, 3000).mapToObj(row -> "parts" + row).toArray(String[]::new));
         try (Snapshot earlier = store.snapshot()) {
-            long commit = put(IntStream.range(2000, 9000).mapToObj(row -> "parts" + row).toArray(String[]::new));
+            long commit = put(
+                    IntStream.range(2000, 9000).mapToObj(row -> "parts" + row).toArray(String[]::new));
             long deleted = delete("parts7");
             try (Snapshot later = store.snapshot()) {
                 put("parts8");
@@ -77,7 +82,8 @@ class ChangesTest {
                                 .flatMap(part -> later.changes(since, Scan.all().part(part, 7)))
                                 .toList())
                         .isEqualTo(all);
-                assertThat(later.changes(since, Scan.all().after(all.get(99).key())).toList())
+                assertThat(later.changes(since, Scan.all().after(all.get(99).key()))
+                                .toList())
                         .isEqualTo(all.subList(100, all.size()));
                 assertThat(later.changes(0, Scan.all().rowPrefix("parts"))).hasSize(8999);
                 assertThat(later.changes(later.timestamp(), Scan.all())).isEmpty();
@@ -114,8 +120,14 @@ class ChangesTest {
                 .start();
         try (BufferedReader lines = follower.inputReader()) {
             assertThat(linesThrough(lines, 0)).singleElement().asString().contains("followed1");
-            assertThat(linesThrough(lines, put("followed2", "other"))).singleElement().asString().contains("followed2");
-            assertThat(linesThrough(lines, delete("followed1"))).singleElement().asString().contains("deleted");
+            assertThat(linesThrough(lines, put("followed2", "other")))
+                    .singleElement()
+                    .asString()
+                    .contains("followed2");
+            assertThat(linesThrough(lines, delete("followed1")))
+                    .singleElement()
+                    .asString()
+                    .contains("deleted");
         } finally {
             follower.destroyForcibly();
         }
@@ -125,8 +137,9 @@ class ChangesTest {
     @Order(Integer.MAX_VALUE)
     void aHoldOfDeletionsKeepsChangesExactAndNoOldValue() {
         put("held1", "held2");
-        long since = Long.parseLong(
-                cli.run("hold", "create", "feed", "--for", "1h", "--deletions-only").ok().strip());
+        long since = Long.parseLong(cli.run("hold", "create", "feed", "--for", "1h", "--deletions-only")
+                .ok()
+                .strip());
         long deleted = delete("held1");
         put("held3");
         store.admin().configure(Duration.ofSeconds(1), null);
@@ -140,8 +153,8 @@ class ChangesTest {
 
         store.admin().holds().release("feed");
         await().atMost(Duration.ofMinutes(2))
-                .untilAsserted(() -> assertThatThrownBy(() -> changesFrom(since))
-                        .isInstanceOf(SnapshotTooOldException.class));
+                .untilAsserted(
+                        () -> assertThatThrownBy(() -> changesFrom(since)).isInstanceOf(SnapshotTooOldException.class));
     }
 
     private static List<Change> changesFrom(long since) {

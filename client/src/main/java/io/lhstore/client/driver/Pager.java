@@ -57,7 +57,8 @@ public final class Pager {
     public @Nullable List<Response.Entry> next() {
         while (cursors.size() < ahead && prefixes.hasNext()) {
             ByteString prefix = prefixes.next();
-            cursors.add(new Cursor(prefix, pages.fetch(prefix, firstKey(prefix), sparse ? PAGE_KEYS : FIRST_PAGE_KEYS)));
+            cursors.add(
+                    new Cursor(prefix, pages.fetch(prefix, firstKey(prefix), sparse ? PAGE_KEYS : FIRST_PAGE_KEYS)));
         }
         if (cursors.isEmpty()) {
             return null;
@@ -79,7 +80,10 @@ public final class Pager {
     }
 
     private static boolean isSmall(Page page) {
-        return page.entries().stream().mapToInt(Response.Entry::getSerializedSize).sum() < SMALL_PAGE_BYTES;
+        return page.entries().stream()
+                        .mapToInt(Response.Entry::getSerializedSize)
+                        .sum()
+                < SMALL_PAGE_BYTES;
     }
 
     /** A request is routed by a whole position, so a shorter prefix is padded. */

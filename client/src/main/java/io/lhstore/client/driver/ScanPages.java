@@ -1,9 +1,5 @@
 package io.lhstore.client.driver;
 
-import io.lhstore.protocol.wire.ScanFilter;
-import java.util.stream.Stream;
-import java.util.Iterator;
-import io.lhstore.protocol.Lh;
 import com.google.protobuf.ByteString;
 import io.lhstore.client.Gap;
 import io.lhstore.client.Gaps;
@@ -13,15 +9,19 @@ import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Page;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.ScanFilters;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.ScanFilter;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The pages of a {@link Scan} at a timestamp that the caller keeps readable. */
@@ -46,7 +46,7 @@ public final class ScanPages implements Pager.Pages {
     }
 
     private ScanPages(Driver driver, long timestamp, Scan scan, Request.@Nullable Scan changes, int level) {
- stretchMask = -1L >>> level;
+        stretchMask = -1L >>> level;
         this.driver = driver;
         this.timestamp = timestamp;
         this.scan = scan;

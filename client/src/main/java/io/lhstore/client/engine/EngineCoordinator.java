@@ -189,7 +189,9 @@ public final class EngineCoordinator implements Coordinator {
         }
         ByteString from = Keys.ORDER.compare(page.getResume(), first) > 0 ? page.getResume() : first;
         Request.Builder request = Engine.request(from, timestamp);
-        return engine.call(page.hasSince() ? request.setChanges(scan.setSince(page.getSince())) : request.setScan(scan), deadline)
+        return engine.call(
+                        page.hasSince() ? request.setChanges(scan.setSince(page.getSince())) : request.setScan(scan),
+                        deadline)
                 .thenApply(response -> {
                     if (response.getCode() != Code.OK) {
                         throw Engine.failure(response);

@@ -94,12 +94,12 @@ final class Holds {
             return "there are " + MOST + " holds already";
         }
         holds.remove(held);
+        NamedHold renewed = order.getTimestamp() == 0 ? held : null;
         ends.put(order.getName(), now + order.getMillis());
         holds.add(NamedHold.newBuilder()
                 .setName(order.getName())
-                .setTimestamp(held == null ? order.getTimestamp() : held.getTimestamp())
-                .setDeletionsOnly(
-                        held == null || order.getTimestamp() != 0 ? order.getDeletionsOnly() : held.getDeletionsOnly())
+                .setTimestamp(renewed == null ? order.getTimestamp() : renewed.getTimestamp())
+                .setDeletionsOnly(renewed == null ? order.getDeletionsOnly() : renewed.getDeletionsOnly())
                 .setUntilMillis(wallMillis + order.getMillis())
                 .setLeftMillis(order.getMillis())
                 .build());

@@ -49,7 +49,7 @@ public final class Context extends PeerContext {
         return deletionsFrom;
     }
 
-    /** @param deletions 0 stands for the same timestamp */
+    /** For {@code deletions}, 0 stands for the same timestamp. */
     public void raiseSafePoint(long timestamp, long deletions) {
         long kept = deletions == 0 ? timestamp : deletions;
         if (timestamp > safePoint || kept > deletionsFrom) {

@@ -76,7 +76,7 @@ public final class Scans {
         marks.scan(scanOf(call.request()).getPrefix(), snapshot);
         long lastLock = cells.lastLockNumber();
         // A follower asks every bucket again and again, and must not keep the leases of idle ones going.
- if (changes ? lease.coversInPassing(snapshot) : lease.covers(snapshot)) {
+        if (changes ? lease.coversInPassing(snapshot) : lease.covers(snapshot)) {
             awaitLocks(call, lastLock);
         } else {
             lease.confirm(() -> awaitLocks(call, lastLock));
