@@ -13,6 +13,7 @@ public final class Tail {
 
     private final Raft raft;
     private final RaftLog log;
+    private long appliedAtLastExpiry;
 
     Tail(Raft raft, RaftLog log) {
         this.raft = raft;
@@ -35,6 +36,12 @@ public final class Tail {
 
     public void dropSpilled() {
         log.dropThrough(log.base());
+    }
+
+    /** Drops what had been applied at the last call, unless it shares a run on disk with later entries. */
+    public void expire() {
+        log.dropThrough(Math.min(appliedAtLastExpiry, end()));
+        appliedAtLastExpiry = raft.applied();
     }
 
     /** Keeps only the newer half of what is in memory. */

@@ -228,6 +228,9 @@ public final class NodeCommand implements Callable<Integer> {
         if (result.get(Setting.TICK_MILLIS) == 0) {
             throw new IllegalArgumentException("tick-millis must be at least 1");
         }
+        if (result.get(Setting.ERASE_MILLIS) < 1000) {
+            throw new IllegalArgumentException("erase-millis must be at least 1000");
+        }
         return result;
     }
 

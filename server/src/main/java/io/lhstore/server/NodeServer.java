@@ -1,5 +1,8 @@
 package io.lhstore.server;
 
+import io.lhstore.protocol.wire.NodeInfo;
+import io.lhstore.core.io.Workers.Lane;
+import java.time.Instant;
 import io.lhstore.backup.NodeErrands;
 import io.lhstore.client.Store;
 import io.lhstore.client.engine.EngineCoordinator;
@@ -142,6 +145,13 @@ final class NodeServer {
         long period = settings.get(Setting.TICK_MILLIS);
         loop.scheduleWithFixedDelay(() -> loop.guard(tick), period, period, TimeUnit.MILLISECONDS);
 
+        long eighth = settings.get(Setting.ERASE_MILLIS) / 8;
+        loop.scheduleWithFixedDelay(
+                () -> loop.guard(() -> eraseDamaged(node, Instant.now().minusMillis(6 * eighth))),
+                Math.min(eighth, 60_000),
+                Math.min(eighth, 60_000),
+                TimeUnit.MILLISECONDS);
+
         LiveProcess process = new LiveProcess(metrics, network);
         loop.scheduleWithFixedDelay(process::mark, 0, LiveProcess.MARK_SECONDS, TimeUnit.SECONDS);
         network.whenPeerLost(node::lost);
@@ -176,6 +186,24 @@ final class NodeServer {
             ServiceManager.sayReady(loop);
         }));
         return monitor;
+    }
+
+    /** It holds values that may be deleted by now. But until the node is refilled, it may be the only copy of others. */
+    private void eraseDamaged(Node node, Instant before) {
+        NodeInfo info = node.inspect(Request.Inspect.getDefaultInstance());
+        if (info.getCluster() != 0 && !info.getRefilling()) {
+            workers.run(
+                    Lane.BULK,
+                    () -> {
+                        try {
+                            folder.eraseDamaged(before);
+                        } catch (IOException e) {
+                            LOG.warn("cannot delete the damaged data: {}", e.toString());
+                        }
+                        return before;
+                    },
+                    _ -> {});
+        }
     }
 
     /** On SIGTERM. The process ends when this returns. */

@@ -1,5 +1,7 @@
 package io.lhstore.storage;
 
+import java.time.Instant;
+import java.nio.file.attribute.FileTime;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -92,10 +94,19 @@ public final class DataFolder implements AutoCloseable {
             Path damaged = lock.folder.resolve(DAMAGED);
             if (Files.exists(lock.folder.resolve(CURRENT))) {
                 Disk.deleteTree(damaged);
+                Files.setLastModifiedTime(lock.folder.resolve(CURRENT), FileTime.from(Instant.now()));
                 Files.move(lock.folder.resolve(CURRENT), damaged, ATOMIC_MOVE);
                 Disk.sync(lock.folder);
             }
             return damaged;
+        }
+    }
+
+    /** Deletes what was {@linkplain #setAside set aside} before that time. */
+    public void eraseDamaged(Instant before) throws IOException {
+        Path damaged = lock.folder.resolve(DAMAGED);
+        if (Files.exists(damaged) && Files.getLastModifiedTime(damaged).toInstant().isBefore(before)) {
+            Disk.deleteTree(damaged);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.lhstore.storage;
 
+import io.lhstore.storage.erase.Eraser;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.core.io.DamagedException;
@@ -63,11 +64,13 @@ final class RocksRows implements Rows, AutoCloseable {
     private final Census census;
     private final ValueCleaner cleaner;
     private final Compactor compactor;
+    private final Eraser eraser;
     private final List<RangeExport> exports = new CopyOnWriteArrayList<>();
 
     /** Guarded by {@link #exports}. */
     private long safePoint;
 
+    private long floor;
     private volatile long commitsFrom;
     private volatile long deletionsFrom = Long.MAX_VALUE;
 
@@ -76,7 +79,7 @@ final class RocksRows implements Rows, AutoCloseable {
         this.database = database;
         Clears clears = new Clears(State.CLEARS.read(database));
         sample = new SizeSample(State.SAMPLE.read(database));
-        long floor = NativeLibrary.historyFloor(database.rocks, database.versions);
+        floor = NativeLibrary.historyFloor(database.rocks, database.versions);
         try {
             values = new ValueLog(
                     folder.resolve(VALUES),
@@ -98,6 +101,7 @@ final class RocksRows implements Rows, AutoCloseable {
         census = new Census(values, sample);
         cleaner = new ValueCleaner(database, values, reader, writer, sample, census, disk);
         compactor = new Compactor(database, writer::drain, dead);
+        eraser = new Eraser(database, values, reader, writer, compactor, this::isExported);
     }
 
     static void create(Path folder, long memoryBytes, Disk disk) throws IOException {
@@ -212,27 +216,42 @@ final class RocksRows implements Rows, AutoCloseable {
     @Override
     public synchronized void collect(long safePoint) {
         database.run(() -> {
-            long floor;
-            synchronized (exports) {
-                this.safePoint = Math.max(this.safePoint, safePoint);
-                // A read at the safe point looks at the stamp just below it. Later stamps must not fall below the
-                // floor, not even after a crash.
-                floor = Math.min(this.safePoint - 1, writer.flushedStamp() + 1);
-                for (RangeExport export : exports) {
-                    floor = Math.min(floor, export.floorLimit());
-                }
-            }
-            floor = collector.raiseFloor(floor);
-
+            raiseFloor(safePoint);
             cleaner.clean(floor, writer.stamp());
             compactor.consider(floor);
 
             filter.buildSome();
             if (writer.flushedStamp() < Math.min(safePoint, writer.stamp())) {
                 writer.flush();
+                raiseFloor(safePoint);
             }
-            collector.sweepNotes(safePoint, commitsFrom, Math.min(safePoint, deletionsFrom));
+            collector.sweepNotes(safePoint, commitsFrom, Math.min(floor + 1, deletionsFrom));
         });
+    }
+
+    private void raiseFloor(long newSafePoint) {
+        long allowed;
+        synchronized (exports) {
+            safePoint = Math.max(safePoint, newSafePoint);
+            // A read at the safe point looks at the stamp just below it. Later stamps must not fall below the
+            // floor, not even after a crash.
+            allowed = Math.min(safePoint - 1, writer.flushedStamp() + 1);
+            for (RangeExport export : exports) {
+                allowed = Math.min(allowed, export.floorLimit());
+            }
+        }
+        floor = collector.raiseFloor(allowed);
+    }
+
+    @Override
+    public synchronized void erase(long nowMillis, long withinMillis) {
+        database.run(() -> eraser.erase(floor, nowMillis, withinMillis, disk.spareBytes() > 0));
+    }
+
+    private boolean isExported(long position) {
+        synchronized (exports) {
+            return exports.stream().anyMatch(export -> export.mayReadValuesAt(position));
+        }
     }
 
     @Override
@@ -260,7 +279,9 @@ final class RocksRows implements Rows, AutoCloseable {
         metrics.put("rows_value_file_bytes", values.bytes());
         metrics.put("rows_value_written_bytes_total", values.bytesWritten());
         metrics.put("rows_value_moved_bytes_total", cleaner.bytesMoved());
-
+        metrics.put("rows_value_erased_bytes_total", values.bytesErased());
+        metrics.put("erasure_running", eraser.isAtWork() ? 1L : 0L);
+        metrics.put("erasure_age_seconds", eraser.ageMillis() / 1000);
         return metrics;
     }
 

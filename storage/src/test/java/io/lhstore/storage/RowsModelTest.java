@@ -127,6 +127,7 @@ class RowsModelTest {
                 case 8, 9, 10, 11, 12, 13 -> {
                     safePoint = Math.max(safePoint, now - random.nextInt(1 << random.nextInt(17)));
                     rows.collect(safePoint);
+                    rows.erase(now, 40_000);
                 }
                 default -> writeSome();
             }

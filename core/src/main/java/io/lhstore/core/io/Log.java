@@ -19,6 +19,12 @@ public interface Log {
     /** The batches up to this one will not be replayed again. */
     void dropThrough(long sequence);
 
+    /**
+     * Dropped batches may stay in the files, whose space is used again. This makes the log leave those files, so that
+     * nothing earlier is on the disk a few appends after the next batch has been dropped.
+     */
+    void startAfresh();
+
     /** The space that is left on the disk. Any thread may ask. */
     long freeBytes();
 }

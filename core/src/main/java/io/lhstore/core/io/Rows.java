@@ -143,6 +143,12 @@ public interface Rows {
      */
     void collect(long safePoint);
 
+    /**
+     * Sees to it that what {@link #collect} may remove, and each checkpoint but the last, is in no file after so long.
+     * Does a bounded amount of that work. Called after each {@link #collect}, with the Unix time.
+     */
+    default void erase(long nowMillis, long withinMillis) {}
+
     /** Estimates the bytes of keys and values in each range, counting newest versions only. Called every second. */
     long[] sizes(List<Range> ranges);
 

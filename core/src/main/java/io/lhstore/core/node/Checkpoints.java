@@ -1,5 +1,7 @@
 package io.lhstore.core.node;
 
+import java.util.function.Consumer;
+import io.lhstore.core.io.Log;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Encoding;
 import io.lhstore.core.io.Environment;
@@ -31,6 +33,9 @@ final class Checkpoints {
     /** A log of less than this share of {@link Setting#CHECKPOINT_BYTES} is not worth a checkpoint at any age. */
     private static final int LEAST_SHARE = 16;
 
+    /** The log leaves its files, and a checkpoint replaces the last, so many times within {@link Setting#ERASE_MILLIS}. */
+    private static final int ERASURES = 4;
+
     private final Context context;
     private final Environment environment;
     private final Replicas replicas;
@@ -38,6 +43,8 @@ final class Checkpoints {
     private final Starts starts;
     private final HighWater highWater;
     private final long everyBytes;
+    private final long eraseEveryMillis;
+    private long eraseAt;
     private long logBytesAtLast;
     private long lastAt;
     private boolean saving;
@@ -60,6 +67,7 @@ final class Checkpoints {
         this.replicas = replicas;
         this.membership = membership;
         everyBytes = context.settings.get(Setting.CHECKPOINT_BYTES);
+        eraseEveryMillis = context.settings.get(Setting.ERASE_MILLIS) / ERASURES;
     }
 
     void recover() {
@@ -84,6 +92,8 @@ final class Checkpoints {
         context.rows.writeReplayed(replayedSequence, true);
         context.log.endReplay(replayedSequence, replayedBytes);
         membership.ownership.adopt(replicas);
+        // Nothing says how old the files of an earlier run are.
+        eraseAt = replayedSequence == 0 ? eraseEveryMillis : Math.min(eraseEveryMillis, EVERY_MILLIS);
     }
 
     /** What a restart would replay. */
@@ -96,9 +106,14 @@ final class Checkpoints {
         if (!context.log.wantsSync()) {
             return;
         }
-        if (saving || !isDue()) {
+        boolean erases = context.clock.now() >= eraseAt;
+        if (saving || !(erases || isDue())) {
             context.log.sync();
             return;
+        }
+        if (erases) {
+            eraseAt = context.clock.now() + (long) ((double) eraseEveryMillis * (1 + ownShare()) / 2);
+            inLogLane(Log::startAfresh, () -> {});
         }
         Checkpoint.Builder checkpoint = Checkpoint.newBuilder()
                 .setTable(context.layout.whole())
@@ -123,25 +138,33 @@ final class Checkpoints {
      * then be short of cores. So each takes its first one early, by a share that its id spreads evenly.
      */
     private boolean isDue() {
-        double share = logBytesAtLast > 0 ? 1 : 1 - context.self() * GOLDEN_RATIO % 1;
+        double share = logBytesAtLast > 0 ? 1 : ownShare();
         long dueBytes = (long) ((double) everyBytes * share);
         boolean isOld = context.clock.now() - lastAt >= (long) ((double) EVERY_MILLIS * share);
         return logBytes() >= (isOld ? dueBytes / LEAST_SHARE : dueBytes);
     }
 
+    private double ownShare() {
+        return 1 - context.self() * GOLDEN_RATIO % 1;
+    }
+
     private void dropLog(long sequence) {
+        inLogLane(log -> log.dropThrough(sequence), () -> {
+            context.count(Counter.CHECKPOINTS);
+            saving = false;
+        });
+    }
+
+    private void inLogLane(Consumer<Log> work, Runnable done) {
         environment
                 .workers()
                 .run(
                         Lane.LOG,
                         () -> {
-                            environment.log().dropThrough(sequence);
-                            return Counter.CHECKPOINTS;
+                            work.accept(environment.log());
+                            return done;
                         },
-                        counter -> {
-                            context.count(counter);
-                            saving = false;
-                        });
+                        Runnable::run);
     }
 
     /** What follows a table of a higher level must not be replayed, since it would be misread. */

@@ -50,6 +50,7 @@ final class Upkeep {
     private void collect() {
         collecting = true;
         long safePoint = keeper.collectable();
+        long now = context.clock.wall();
         long keptFrom = keeper.keptFrom();
         long deletionsFrom = context.deletionsFrom();
         context.log.afterSync(() -> context.rows.inBulk(
@@ -57,6 +58,7 @@ final class Upkeep {
                     rows.keepCommitsFrom(keptFrom);
                     rows.keepDeletionsFrom(deletionsFrom);
                     rows.collect(safePoint);
+                    rows.erase(now, context.settings.get(Setting.ERASE_MILLIS));
                 },
                 () -> collecting = false));
     }

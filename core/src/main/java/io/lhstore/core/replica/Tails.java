@@ -1,5 +1,6 @@
 package io.lhstore.core.replica;
 
+import io.lhstore.core.runtime.Period;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.raft.Leader;
@@ -22,11 +23,15 @@ final class Tails {
     /** Without its tail a snapshot is out of date on arrival, so this much is kept whatever the limits. */
     private static final long KEPT_FOR_SNAPSHOT_BYTES = 64 << 10;
 
+    /** Entries hold values that may be deleted by now. One outlives at most three expiries. */
+    private static final int EXPIRIES_PER_ERASURE = 4;
+
     private final Context context;
     private final SnapshotSender sender;
     private final Collection<Replica> replicas;
     private final long memoryLimit;
     private final long diskLimit;
+    private final Period expiry;
 
     Tails(Context context, Collection<Replica> replicas, SnapshotSender sender) {
         this.sender = sender;
@@ -34,9 +39,15 @@ final class Tails {
         this.replicas = replicas;
         memoryLimit = context.settings.get(Setting.TAIL_BYTES);
         diskLimit = context.settings.get(Setting.TAIL_DISK_BYTES);
+        expiry = new Period(context.clock, context.settings.get(Setting.ERASE_MILLIS) / EXPIRIES_PER_ERASURE);
     }
 
     void limit() {
+        if (expiry.isDue()) {
+            replicas.stream()
+                    .filter(replica -> !sender.isSending(replica))
+                    .forEach(replica -> replica.raft().tail().expire());
+        }
         // In a replay nobody has said yet which entries are needed, and the newest are the likeliest.
         while (context.log.isReplaying() && total(Tail::memoryBytes) > memoryLimit) {
             replicas.forEach(replica -> replica.raft().tail().halve());

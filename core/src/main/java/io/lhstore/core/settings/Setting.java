@@ -24,6 +24,8 @@ public enum Setting {
     CEILING_MILLIS(3000),
     /** Open snapshots hold the safe point back at most this long. */
     SNAPSHOT_LIMIT_MILLIS(6 * 3600_000),
+    /** What no snapshot can read any more is in none of the node's files after this long. */
+    ERASE_MILLIS(24 * 3600_000),
     /** The log that is written between two checkpoints, and so roughly what a restart replays. */
     CHECKPOINT_BYTES(512L << 20),
     /** Applied entries kept in memory for replicas that lag. More are spilled to disk. */

@@ -109,6 +109,10 @@ public final class MemoryLog implements Log {
         }
     }
 
+    /** It keeps nothing that was dropped. */
+    @Override
+    public void startAfresh() {}
+
     @Override
     public long freeBytes() {
         return freeBytes;

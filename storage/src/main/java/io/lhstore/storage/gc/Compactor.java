@@ -1,5 +1,6 @@
 package io.lhstore.storage.gc;
 
+import org.jspecify.annotations.Nullable;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.os.ThreadPriority;
 import io.lhstore.storage.rocks.Database;
@@ -45,6 +46,8 @@ public final class Compactor implements AutoCloseable {
     /** Gives the time at which the next round may begin. */
     private CompletableFuture<Long> round = CompletableFuture.completedFuture(System.nanoTime());
 
+    private boolean isLate;
+
     public Compactor(Database database, Runnable drain, DeadRanges dead) {
         this.database = database;
         this.drain = drain;
@@ -59,27 +62,54 @@ public final class Compactor implements AutoCloseable {
                 round = CompletableFuture.supplyAsync(() -> compact(due, floor), thread);
             }
         }
-        database.setReclaiming(!round.isDone());
+        database.setReclaiming(isLate || !round.isDone());
+    }
+
+    /** Compacts the range, if any, and the state, and begins a new manifest. Gives false if that was put off. */
+    public CompletableFuture<Boolean> erase(@Nullable Range range) {
+        return CompletableFuture.supplyAsync(
+                () -> (range == null || compact(range))
+                        && attempt(() -> database.withNewManifest(
+                                () -> database.rocks.compactRange(database.state, null, null, options))),
+                thread);
+    }
+
+    /** Whether an erasure must hurry. */
+    public void setLate(boolean late) {
+        isLate = late;
     }
 
     private long compact(List<Range> ranges, long floor) {
         long began = System.nanoTime();
         for (Range range : joinNeighbours(ranges)) {
-            byte[] start = Database.startOf(range);
-            byte[] end = Database.after(range.last());
-            try {
-                database.rocks.compactRange(database.versions, start, end, options);
-                database.rocks.compactRange(database.notes, start, end, options);
-            } catch (RocksDBException e) {
-                if (Database.is(e, Status.Code.Corruption)) {
-                    throw database.failure(e);
-                }
-                // Other failures, such as too little room, only put the work off; one that matters also fails writes.
+            if (!compact(range)) {
                 dead.add(range, floor);
             }
         }
         long now = System.nanoTime();
         return now + Math.min(REST_PER_WORK * (now - began), LONGEST_REST.toNanos());
+    }
+
+    private boolean compact(Range range) {
+        byte[] start = Database.startOf(range);
+        byte[] end = Database.after(range.last());
+        return attempt(() -> {
+            database.rocks.compactRange(database.versions, start, end, options);
+            database.rocks.compactRange(database.notes, start, end, options);
+        });
+    }
+
+    private boolean attempt(Database.Action compaction) {
+        try {
+            compaction.run();
+            return true;
+        } catch (RocksDBException e) {
+            if (Database.is(e, Status.Code.Corruption)) {
+                throw database.failure(e);
+            }
+            // Other failures, such as too little room, only put the work off; one that matters also fails writes.
+            return false;
+        }
     }
 
     private Deque<Range> joinNeighbours(List<Range> ranges) {

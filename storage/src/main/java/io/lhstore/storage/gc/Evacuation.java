@@ -1,5 +1,6 @@
 package io.lhstore.storage.gc;
 
+import io.lhstore.storage.values.Records;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.record.FlatKey;
@@ -28,13 +29,6 @@ import org.rocksdb.RocksDBException;
  * range is too wide for its files to be worth a survey, as for the files of format 1.
  */
 final class Evacuation {
-    private static final int READ_BYTES = 256 << 10;
-
-    /** A lookup costs about as much as surveying this many times the bytes of a value. */
-    private static final int SURVEYED_PER_FILE_BYTE = 8;
-
-    private static final int LOOKUP_BYTES = 8 << 10;
-
     private final ValueLog values;
     private final VersionReader reader;
     private final RowWriter writer;
@@ -42,10 +36,9 @@ final class Evacuation {
     private final LongAdder bytesMoved;
     private final Rewrites rewrites;
     private final @Nullable Survey survey;
-    private final ByteBuffer window = ByteBuffer.allocate(READ_BYTES);
 
-    /** How far the first file has been gone through. */
-    private int offset;
+    /** Of the first file, once it has been begun. */
+    private @Nullable Records records;
 
     private long garbageBytes;
 
@@ -63,11 +56,8 @@ final class Evacuation {
         this.bytesMoved = bytesMoved;
         Range range = files.getFirst().range;
         rewrites = writer.sealAndWatch(range, files);
-        long bytes = ValueFile.bytesOf(files);
-        garbageBytes = bytes;
-        survey = database.tableBytesIn(range) <= SURVEYED_PER_FILE_BYTE * bytes
-                ? new Survey(database, range, files)
-                : null;
+        garbageBytes = ValueFile.bytesOf(files);
+        survey = Survey.ifWorthwhile(database, files);
     }
 
     boolean isDone() {
@@ -85,18 +75,19 @@ final class Evacuation {
             return survey.advance(budget);
         }
         ValueFile file = files.getFirst();
+        records = records == null ? new Records(values, file) : records;
         if (survey != null && survey.foundNothing() && rewrites.isEmpty()) {
-            offset = file.length;
+            records.seek(file.length);
         }
-        if (Math.min(budget, file.length - offset) > room) {
+        if (Math.min(budget, file.length - records.offset()) > room) {
             return 0;
         }
-        while (budget > 0 && offset < file.length) {
-            budget -= moveSome(file);
+        while (budget > 0 && records.offset() < file.length) {
+            budget -= moveSome(records);
         }
-        if (offset == file.length) {
+        if (records.offset() == file.length) {
             writer.retire(files.removeFirst());
-            offset = 0;
+            records = null;
         }
         if (isDone()) {
             writer.stopWatching();
@@ -105,44 +96,28 @@ final class Evacuation {
     }
 
     /** Goes through at least one record, and returns its cost in bytes. */
-    private long moveSome(ValueFile file) throws IOException, RocksDBException {
-        ByteBuffer bytes = file.read(offset, window.clear().limit(Math.min(READ_BYTES, file.length - offset)));
-        if (bytes.limit() < ValueFile.HEADER_BYTES || ValueFile.lengthAt(bytes, 0) > file.length - offset) {
-            throw values.damaged(file, offset);
+    private long moveSome(Records from) throws IOException, RocksDBException {
+        int offset = from.offset();
+        List<ValueFile.Entry> some = from.next(from.file.length);
+        for (ValueFile.Entry record : some) {
+            moveIfAlive(record);
         }
-        if (ValueFile.lengthAt(bytes, 0) > bytes.limit()) {
-            bytes = file.read(offset, ByteBuffer.allocate((int) ValueFile.lengthAt(bytes, 0)));
-        }
-        long cost = 0;
-        int at = 0;
-        do {
-            int length = (int) Math.min(ValueFile.lengthAt(bytes, at), bytes.limit() - at);
-            ValueFile.Entry record = ValueFile.decode(file.address(offset), bytes.slice(at, length));
-            if (record == null) {
-                throw values.damaged(file, offset);
-            }
-            moveIfAlive(file.address(offset), record);
-            cost += length + (survey == null ? LOOKUP_BYTES : 0);
-            at += length;
-            offset += length;
-        } while (at + ValueFile.HEADER_BYTES <= bytes.limit() && at + ValueFile.lengthAt(bytes, at) <= bytes.limit());
-        return cost;
+        return from.offset() - offset + (survey == null ? (long) Survey.LOOKUP_BYTES * some.size() : 0);
     }
 
-    private void moveIfAlive(long address, ValueFile.Entry record) throws RocksDBException {
+    private void moveIfAlive(ValueFile.Entry record) throws RocksDBException {
         FlatKey key = new FlatKey(record.key());
-        Version alive =
-                survey == null || rewrites.mayHave(key) ? lookUp(address, record) : survey.versionOf(address, record);
+        Version alive = survey == null || rewrites.mayHave(key) ? lookUp(record) : survey.versionOf(record);
         if (alive != null) {
-            int moved = writer.move(key, alive, address);
+            int moved = writer.move(key, alive, record.address());
             bytesMoved.add(moved);
             garbageBytes -= moved;
         }
     }
 
-    private @Nullable Version lookUp(long address, ValueFile.Entry record) throws RocksDBException {
+    private @Nullable Version lookUp(ValueFile.Entry record) throws RocksDBException {
         Stored newest = reader.peek(record.key());
-        return newest != null && newest.pointsTo(address)
+        return newest != null && newest.pointsTo(record.address())
                 ? new Version(record.key(), newest.start(), newest.commit(), record.value())
                 : null;
     }

@@ -17,7 +17,13 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 
 /** One pass over the keys of a range, which finds the newest versions that point into some value files. */
-final class Survey {
+public final class Survey {
+    /** What a lookup counts for, in the bytes that a job may pass. */
+    public static final int LOOKUP_BYTES = 8 << 10;
+
+    /** A lookup costs about as much as surveying this many times the bytes of a value. */
+    private static final int SURVEYED_PER_FILE_BYTE = 8;
+
     private static final int READ_BYTES = 256 << 10;
 
     private final Database database;
@@ -32,7 +38,7 @@ final class Survey {
     /** Where the pass goes on, or null once it is done. */
     private byte @Nullable [] cursor;
 
-    Survey(Database database, Range range, List<ValueFile> files) {
+    private Survey(Database database, Range range, List<ValueFile> files) {
         this.database = database;
         this.range = range;
         this.files = IntOpenHashSet.toSet(files.stream().mapToInt(file -> file.id));
@@ -40,7 +46,19 @@ final class Survey {
         found.defaultReturnValue(-1);
     }
 
-    boolean isDone() {
+    /** For files of one range. Null if it is so wide that looking up their keys costs less, as with format 1's. */
+    public static @Nullable Survey ifWorthwhile(Database database, List<ValueFile> files) {
+        Range range = files.getFirst().range;
+        return database.tableBytesIn(range) <= SURVEYED_PER_FILE_BYTE * ValueFile.bytesOf(files)
+                ? new Survey(database, range, files)
+                : null;
+    }
+
+    public boolean found(long address) {
+        return found.containsKey(address);
+    }
+
+    public boolean isDone() {
         return cursor == null;
     }
 
@@ -49,7 +67,7 @@ final class Survey {
     }
 
     /** Passes about so many bytes of keys and versions, and returns what is left of them. */
-    long advance(long budget) throws RocksDBException {
+    public long advance(long budget) throws RocksDBException {
         try (View view = View.until(Database.after(range.last()), null);
                 RocksIterator keys = database.rocks.newIterator(
                         view.options.setFillCache(false).setReadaheadSize(READ_BYTES))) {
@@ -70,8 +88,8 @@ final class Survey {
 
     /** The record's version, if it was its key's newest when the pass came by. */
     @Nullable
-    Version versionOf(long address, ValueFile.Entry record) {
-        int at = found.get(address);
+    Version versionOf(ValueFile.Entry record) {
+        int at = found.get(record.address());
         return at < 0 ? null : new Version(record.key(), times.getLong(at), times.getLong(at + 1), record.value());
     }
 }

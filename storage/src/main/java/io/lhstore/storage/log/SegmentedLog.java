@@ -41,6 +41,9 @@ public final class SegmentedLog implements Log, AutoCloseable {
         /** The sequence of its first frame, or 0. */
         long first;
 
+        /** Whether it takes no more frames, and is deleted once it is dropped. */
+        boolean isSpent;
+
         Segment(Path file, long size) {
             this.file = file;
             this.size = size;
@@ -56,6 +59,10 @@ public final class SegmentedLog implements Log, AutoCloseable {
     private final Deque<Segment> live = new ArrayDeque<>();
 
     private final Deque<Segment> spare = new ArrayDeque<>();
+
+    /** Each append deletes one of these, so that none waits for many. */
+    private final Deque<Segment> spent = new ArrayDeque<>();
+
     private MemorySegment buffer = Arena.ofAuto().allocate(2 * GROWTH_BYTES, LogFrame.BLOCK);
     private @Nullable FileChannel tail;
     private long offset;
@@ -181,6 +188,9 @@ public final class SegmentedLog implements Log, AutoCloseable {
                 }
                 append(batch, span, buffer);
             }
+            if (!spent.isEmpty()) {
+                Files.delete(spent.removeFirst().file);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot write the log in " + folder + ": " + e.getMessage(), e);
         }
@@ -213,8 +223,9 @@ public final class SegmentedLog implements Log, AutoCloseable {
     /** Segments grow with the log, so that a quiet node stays small and a busy one has few files. */
     private boolean isFull(Segment segment, int span) {
         return offset > 0
-                && offset + span > segment.size
-                && offset >= Math.clamp(bytesOf(live) / 4, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
+                && (segment.isSpent
+                        || (offset + span > segment.size
+                                && offset >= Math.clamp(bytesOf(live) / 4, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES)));
     }
 
     private FileChannel startSegment() throws IOException {
@@ -245,7 +256,7 @@ public final class SegmentedLog implements Log, AutoCloseable {
                 live.addFirst(oldest);
                 break;
             }
-            spare.add(oldest);
+            (oldest.isSpent ? spent : spare).add(oldest);
         }
         try {
             // As many spares stay as the log needed since it was last cut.
@@ -255,6 +266,14 @@ public final class SegmentedLog implements Log, AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    @Override
+    public synchronized void startAfresh() {
+        checkUsable();
+        live.forEach(segment -> segment.isSpent = true);
+        spent.addAll(spare);
+        spare.clear();
     }
 
     @Override

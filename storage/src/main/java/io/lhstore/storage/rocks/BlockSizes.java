@@ -46,16 +46,10 @@ final class BlockSizes {
         return Long.parseLong(properties.getOrDefault(name, "0"));
     }
 
-    /** RocksDB can change these while it runs, but its Java builder has no method for them. */
     private static MutableColumnFamilyOptions blocksOf(long bytes) {
-        try {
-            var constructor = MutableColumnFamilyOptions.class.getDeclaredConstructor(String[].class, String[].class);
-            constructor.setAccessible(true);
-            return constructor.newInstance(
-                    new String[] {"block_based_table_factory"},
-                    new String[] {"{block_size=" + bytes + ";metadata_block_size=" + bytes + "}"});
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("this RocksDB's options can't be built", e);
-        }
+        return MutableOptions.of(
+                MutableColumnFamilyOptions.class,
+                "block_based_table_factory",
+                "{block_size=" + bytes + ";metadata_block_size=" + bytes + "}");
     }
 }

@@ -1,5 +1,6 @@
 package io.lhstore.storage.rocks;
 
+import org.rocksdb.MutableDBOptions;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.lhstore.core.io.DamagedException;
@@ -218,6 +219,21 @@ public final class Database {
         boolean stepped = new PiecewiseCompaction(rocks, family, room).step();
         piecewiseSteps.add(stepped ? 1 : 0);
         return stepped;
+    }
+
+    /** The manifest names the first and the last key of each table that there has been since it was begun. */
+    public void withNewManifest(Action changeOfTables) throws RocksDBException {
+        try {
+            limitManifest(1, 0);
+            changeOfTables.run();
+        } finally {
+            limitManifest(Tuning.MIN_MANIFEST_BYTES, Tuning.MANIFEST_GROWTH_PERCENT);
+        }
+    }
+
+    private void limitManifest(int bytes, int growthPercent) throws RocksDBException {
+        rocks.setDBOptions(MutableOptions.of(MutableDBOptions.class, "max_manifest_file_size", "" + bytes));
+        rocks.setDBOptions(MutableOptions.of(MutableDBOptions.class, "max_manifest_space_amp_pct", "" + growthPercent));
     }
 
     /** For how long the oldest flush in progress has run, or zero. */

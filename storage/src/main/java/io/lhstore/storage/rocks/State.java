@@ -18,7 +18,9 @@ public enum State {
     /** See {@code ValueLog}. */
     VALUES,
     /** The range of each of those files. */
-    VALUE_RANGES;
+    VALUE_RANGES,
+    /** See {@code Sectors}. */
+    ERASED;
 
     /** Empty if it was never written. */
     public ByteBuffer read(Database database) throws RocksDBException {

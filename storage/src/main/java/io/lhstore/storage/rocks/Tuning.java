@@ -67,6 +67,11 @@ public final class Tuning implements AutoCloseable {
 
     private static final long OUT_OF_REACH_BYTES = 1L << 50;
 
+    /** RocksDB begins a new manifest once the old one has grown by this much. */
+    static final int MANIFEST_GROWTH_PERCENT = 500;
+
+    static final int MIN_MANIFEST_BYTES = 4 << 20;
+
     private static final int FLUSHES = 1;
     private static final int COMPACTIONS = 3;
 
@@ -113,7 +118,9 @@ public final class Tuning implements AutoCloseable {
                 max_log_file_size=1048576
                 stats_dump_period_sec=0
                 stats_persist_period_sec=0
-                """.formatted(FLUSHES, COMPACTIONS))));
+                max_manifest_space_amp_pct=%d
+                max_manifest_file_size=%d
+                """.formatted(FLUSHES, COMPACTIONS, MANIFEST_GROWTH_PERCENT, MIN_MANIFEST_BYTES))));
         startThreads();
         files = new SstFileManager(Env.getDefault(), null, DELETED_BYTES_PER_SECOND, 2, DELETED_BYTES_PER_STEP);
         database.setRateLimiter(compactionRate.limiter).setSstFileManager(files);

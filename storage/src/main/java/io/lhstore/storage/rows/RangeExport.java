@@ -70,6 +70,10 @@ public final class RangeExport implements Rows.Export {
         return Math.min(safePoint - 1, pinned.stamp() + 1);
     }
 
+    public boolean mayReadValuesAt(long position) {
+        return !commitsOnly && range.contains(position);
+    }
+
     @Override
     public List<RowChange> next(int bytes) {
         return database.call(() -> read(Math.max(1, bytes)));

@@ -61,6 +61,9 @@ public final class RowWriter {
     private long sequence;
     private long stamp;
 
+    /** A clear hides older versions at once, whatever the floor. */
+    private long lastClearStamp;
+
     private @Nullable Rewrites watched;
 
     // What belongs to the active stage.
@@ -190,6 +193,7 @@ public final class RowWriter {
 
     private void clear(Range range) {
         Clears.Clear clear = new Clears.Clear(range, nextStamp(0));
+        lastClearStamp = clear.stamp();
         clears.add(clear);
         reader.cleared(range);
         stagedClears.add(clear);
@@ -214,12 +218,15 @@ public final class RowWriter {
 
     /**
      * Removes a note whose time is below the safe point, and the deletion that it stands for. Returns that deletion's
-     * stamp, or 0 if there is none.
+     * stamp, or 0 if there is none. A deletion waits for the floor too: reads could jump over its tombstone.
      */
     public synchronized long expire(Note note) throws RocksDBException {
         Stored newest = note.kind() == Note.Kind.DELETION ? reader.peek(note.key()) : null;
-        makeRoom();
         long expired = newest != null && newest.isDeletion() && newest.commit() == note.time() ? newest.stamp() : 0;
+        if (expired > reader.floor()) {
+            return 0;
+        }
+        makeRoom();
         if (expired != 0) {
             // The tombstone takes the deletion's own stamp. With a new one it would stay for another retention time.
             FlatKey key = new FlatKey(note.key());
@@ -265,6 +272,12 @@ public final class RowWriter {
         }
         stage(key, version);
         return ValueFile.HEADER_BYTES + Stored.bytesOf(version);
+    }
+
+    /** It is durable after the next flush. */
+    public synchronized void save(State state, byte[] bytes) {
+        changed = true;
+        stage(state, bytes);
     }
 
     /** Every value in the file has been moved or written over by now. */
@@ -384,6 +397,17 @@ public final class RowWriter {
         long through = drain();
         database.flush();
         flushedStamp.accumulateAndGet(through, Math::max);
+    }
+
+    /** On return, no crash brings back a version that reads could not reach at this floor. */
+    public void flushRemovals(long floor) throws RocksDBException {
+        long through;
+        synchronized (this) {
+            through = Math.max(lastClearStamp, Math.min(floor, stamp));
+        }
+        if (through > flushedStamp()) {
+            flush();
+        }
     }
 
     public synchronized Pinned pin() {

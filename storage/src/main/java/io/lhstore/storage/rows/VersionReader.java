@@ -80,6 +80,10 @@ public final class VersionReader implements AutoCloseable {
         clears.forgetBelow(stamp);
     }
 
+    long floor() {
+        return floor;
+    }
+
     void cleared(Range range) {
         cache.clear(range);
     }
@@ -141,9 +145,18 @@ public final class VersionReader implements AutoCloseable {
         return null;
     }
 
+    /** Whether a version that can be read at this floor has its value at the address. */
+    public boolean reaches(ByteString key, long address, long floor) throws RocksDBException {
+        Stored version = peek(key);
+        while (version != null && !version.pointsTo(address)) {
+            version = version.stamp() > floor ? at(key, version.stamp() - 1) : null;
+        }
+        return version != null;
+    }
+
     /** A bug, and no damage: a lost file is found at the start. */
     public static IllegalStateException lostValue() {
-        return new IllegalStateException("The rows point to a value whose file was freed");
+        return new IllegalStateException("The rows point to a value that was freed or erased");
     }
 
     /**

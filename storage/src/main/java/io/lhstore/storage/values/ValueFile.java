@@ -17,7 +17,15 @@ import org.jspecify.annotations.Nullable;
 public final class ValueFile {
     public static final int HEADER_BYTES = 3 * Integer.BYTES;
 
-    public record Entry(ByteString key, ByteString value) {}
+    public record Entry(long address, ByteString key, ByteString value) {
+        public int bytes() {
+            return HEADER_BYTES + key.size() + value.size();
+        }
+
+        boolean isErased() {
+            return key.isEmpty();
+        }
+    }
 
     public final int id;
 
@@ -71,6 +79,12 @@ public final class ValueFile {
         out.putInt(start, checksum(address, out.slice(start, out.position() - start)));
     }
 
+    /** A record of this length with no key, and zeros for a value. */
+    static ByteBuffer erased(long address, int length) {
+        ByteBuffer record = ByteBuffer.allocate(length).putInt(2 * Integer.BYTES, length - HEADER_BYTES);
+        return record.putInt(0, checksum(address, record));
+    }
+
     /** The length that the record at this index claims. */
     public static long lengthAt(ByteBuffer bytes, int at) {
         return HEADER_BYTES
@@ -87,6 +101,7 @@ public final class ValueFile {
         }
         int keyAt = record.arrayOffset() + HEADER_BYTES;
         return new Entry(
+                address,
                 UnsafeByteOperations.unsafeWrap(record.array(), keyAt, record.getInt(4)),
                 UnsafeByteOperations.unsafeWrap(record.array(), keyAt + record.getInt(4), record.getInt(8)));
     }

@@ -1,5 +1,6 @@
 package io.lhstore.storage.values;
 
+import java.util.concurrent.atomic.LongAdder;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class ValueLog implements AutoCloseable {
     private static final int BUFFER_BYTES = 32 << 10;
     private static final long DELETED_BYTES_PER_CALL = 16 << 20;
+    private static final String BLANKS = "blanks";
 
     /** What is saved with the rows. Format 1 has no ranges: each of its files may hold any key. */
     @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
@@ -50,6 +52,9 @@ public final class ValueLog implements AutoCloseable {
     private final FreedFiles freed = new FreedFiles();
     private final ValueSyncs syncs;
 
+    /** Held while records are half erased. */
+    private final Object erasing = new Object();
+
     private volatile Shards shards = Shards.of(_ -> 0);
 
     /** By the index of their shard. */
@@ -57,6 +62,7 @@ public final class ValueLog implements AutoCloseable {
 
     private int lastId;
     private volatile long bytesWritten;
+    private final LongAdder bytesErased = new LongAdder();
 
     /** Only a file that was retired below the floor may have been freed since the list was saved. */
     public ValueLog(Path folder, ByteBuffer savedFiles, ByteBuffer savedRanges, long floor, Disk disk)
@@ -71,6 +77,10 @@ public final class ValueLog implements AutoCloseable {
                         ? new Range(savedRanges.getLong(), savedRanges.getLong())
                         : Range.ALL;
                 open(savedFiles.getInt(), range, savedFiles.getInt(), savedFiles.getLong(), floor);
+            }
+            Blanks unfinished = Blanks.load(folder.resolve(BLANKS));
+            if (unfinished != null) {
+                writeOver(unfinished);
             }
             Set<Path> listed = files.keySet().stream().map(this::path).collect(Collectors.toSet());
             for (Path file : Disk.list(folder)) {
@@ -92,6 +102,8 @@ public final class ValueLog implements AutoCloseable {
             file.retiredAt = retiredAt;
             file.sealed = retiredAt != 0;
             files.put(id, file);
+            // What a crash left beyond the length would never be erased.
+            file.channel.truncate(length);
         } else if (retiredAt == 0 || retiredAt >= floor) {
             throw new DamagedException(path(id) + " is missing or cut short", null);
         }
@@ -154,10 +166,11 @@ public final class ValueLog implements AutoCloseable {
         return file;
     }
 
-    /** Null if the file has been freed. */
+    /** Null if the file has been freed, or the value erased. */
     public @Nullable ByteString read(long address, ByteString key, int valueBytes) {
-        ByteString value = valueIn(readBytes(address, ValueFile.HEADER_BYTES + key.size() + valueBytes), address, key);
-        if (value != null) {
+        int length = ValueFile.HEADER_BYTES + key.size() + valueBytes;
+        ByteString value = valueIn(readBytes(address, length), address, key);
+        if (value != null || isErased(address, length)) {
             return value;
         }
         ValueFile file = fileOf(address);
@@ -165,6 +178,33 @@ public final class ValueLog implements AutoCloseable {
             throw damaged(file, (int) address);
         }
         return null;
+    }
+
+    private boolean isErased(long address, int length) {
+        synchronized (erasing) {
+            ByteBuffer record = readBytes(address, length);
+            ValueFile.Entry entry = record == null ? null : ValueFile.decode(address, record);
+            return entry != null && entry.isErased();
+        }
+    }
+
+    /** Durably. No version that can still be read may point to the records, not even after a crash. */
+    public void erase(Blanks blanks) throws IOException {
+        blanks.save(folder.resolve(BLANKS), disk);
+        disk.syncNames(folder);
+        writeOver(blanks);
+        Files.delete(folder.resolve(BLANKS));
+    }
+
+    private void writeOver(Blanks blanks) throws IOException {
+        ValueFile file = files.get(blanks.fileId);
+        if (file != null) {
+            synchronized (erasing) {
+                bytesErased.add(blanks.writeInto(file));
+            }
+            syncs.writtenOver(file);
+            syncs.syncAll();
+        }
     }
 
     /** Null unless the kernel has the value in memory. The buffer is no option: its lock is held during writes. */
@@ -236,8 +276,13 @@ public final class ValueLog implements AutoCloseable {
         return files.values().stream().filter(file -> file.retiredAt == 0).toList();
     }
 
-    private List<ValueFile> files() {
+    /** Those that are not freed. */
+    public List<ValueFile> files() {
         return new ArrayList<>(files.values());
+    }
+
+    public boolean has(ValueFile file) {
+        return files.containsKey(file.id);
     }
 
     /** Makes sure that the file takes no more values. */
@@ -269,6 +314,10 @@ public final class ValueLog implements AutoCloseable {
 
     public long bytesWritten() {
         return bytesWritten;
+    }
+
+    public long bytesErased() {
+        return bytesErased.sum();
     }
 
     private void writeBuffers() {

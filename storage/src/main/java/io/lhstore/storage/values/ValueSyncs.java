@@ -42,6 +42,10 @@ final class ValueSyncs implements AutoCloseable {
         }
     }
 
+    void writtenOver(ValueFile file) {
+        unsynced.add(file);
+    }
+
     void syncAll() throws IOException {
         List.copyOf(unsynced).forEach(this::sync);
         synchronized (this) {

@@ -1,0 +1,157 @@
+package io.lhstore.storage.erase;
+
+import io.lhstore.protocol.Range;
+import io.lhstore.storage.gc.Compactor;
+import io.lhstore.storage.rocks.Database;
+import io.lhstore.storage.rocks.State;
+import io.lhstore.storage.rows.RowWriter;
+import io.lhstore.storage.rows.Staging;
+import io.lhstore.storage.rows.VersionReader;
+import io.lhstore.storage.values.ValueFile;
+import io.lhstore.storage.values.ValueLog;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Goes round the positions in steps, once in three quarters of the time that erasure may take. A step compacts the
+ * tables of its range, blanks the dead values in its files, and renews the checkpoint's table and RocksDB's manifest.
+ * The last quarter is for the step itself. See journal/erasure.md.
+ */
+public final class Eraser {
+    /** Old checkpoints go only in a step, so even the smallest node takes several in a round. */
+    private static final int LEAST_STEPS = 4;
+
+    private static final long BYTES_PER_CALL = 8 << 20;
+    private static final long LATE_BYTES_PER_CALL = 64 << 20;
+    private static final int FILES_AT_ONCE = 4;
+
+    private final Database database;
+    private final ValueLog values;
+    private final VersionReader reader;
+    private final RowWriter writer;
+    private final Compactor compactor;
+    private final LongPredicate isExported;
+    private final Sectors sectors;
+    private volatile @Nullable Step step;
+    private volatile long ageMillis;
+
+    public Eraser(
+            Database database,
+            ValueLog values,
+            VersionReader reader,
+            RowWriter writer,
+            Compactor compactor,
+            LongPredicate isExported)
+            throws RocksDBException {
+        this.database = database;
+        this.values = values;
+        this.reader = reader;
+        this.writer = writer;
+        this.compactor = compactor;
+        this.isExported = isExported;
+        sectors = new Sectors(State.ERASED.read(database));
+    }
+
+    /** What the floor had passed so long before the last call is in no table and no value file. */
+    public long ageMillis() {
+        return ageMillis;
+    }
+
+    public boolean isAtWork() {
+        return step != null;
+    }
+
+    /** Does a bounded amount of work if the disk has room, and none otherwise. */
+    public void erase(long floor, long now, long withinMillis, boolean hasRoom) throws RocksDBException {
+        sectors.notAfter(now);
+        long roundMillis = withinMillis - withinMillis / 4;
+        long age = now - sectors.oldestMillis();
+        if (hasRoom && step == null) {
+            Sectors.Span span = sectors.next(sectorsPerStep());
+            if (age >= roundMillis || now - sectors.newestMillis() >= roundMillis / Sectors.COUNT * span.size()) {
+                step = new Step(span, now, floor);
+            }
+        }
+        if (hasRoom && step != null && step.advance(floor, age > withinMillis - withinMillis / 8)) {
+            sectors.erased(step.span, step.beganMillis, step.floor);
+            step = null;
+            writer.save(State.ERASED, sectors.save());
+            writer.flush();
+        }
+        ageMillis = now - sectors.oldestMillis();
+    }
+
+    /** Each step first merges level 0 into the next, so it takes about as much again from the other levels. */
+    private int sectorsPerStep() {
+        long sectors = Sectors.COUNT * database.jobSizes.firstLevelBytes() / (database.tableBytesIn(Range.ALL) + 1);
+        return Integer.highestOneBit(Math.clamp(sectors, 1, Sectors.COUNT / LEAST_STEPS));
+    }
+
+    private final class Step {
+        final Sectors.Span span;
+        final long beganMillis;
+        final long floor;
+
+        /** Whether anything can have died in it since its last step. */
+        private final boolean isStale;
+
+        /** Those of one range follow each other. A file that is wider than the span goes with its first position. */
+        private final Deque<Scrub.Part> parts = new ArrayDeque<>();
+
+        private @Nullable Scrub scrub;
+        private @Nullable CompletableFuture<Boolean> compacted;
+
+        Step(Sectors.Span span, long beganMillis, long floor) throws RocksDBException {
+            this.span = span;
+            this.beganMillis = beganMillis;
+            this.floor = floor;
+            isStale = !sectors.isErasedThrough(span, writer.stamp());
+            values.files().stream()
+                    .filter(file -> isStale && span.range().contains(file.range.first()))
+                    .sorted(Comparator.comparingLong((ValueFile file) -> file.range.first())
+                            .thenComparingLong(file -> file.range.last()))
+                    .forEach(file -> parts.add(new Scrub.Part(file, file.length)));
+            // The manifest is renewed by a compaction of the state, which so has a table for certain.
+            writer.save(State.ERASED, sectors.save());
+            writer.flush();
+        }
+
+        /** Returns whether it is done. */
+        boolean advance(long currentFloor, boolean isLate) throws RocksDBException {
+            try {
+                long budget = isLate ? LATE_BYTES_PER_CALL : BYTES_PER_CALL;
+                while (budget > 0 && (scrub != null || !parts.isEmpty())) {
+                    scrub = scrub == null ? nextScrub() : scrub;
+                    budget = scrub.advance(budget, currentFloor);
+                    scrub = scrub.isDone() ? null : scrub;
+                }
+            } catch (IOException e) {
+                throw values.failure(e);
+            }
+            if (compacted == null || (compacted.isDone() && !Staging.join(compacted))) {
+                compacted = compactor.erase(isStale ? span.range() : null);
+            }
+            compactor.setLate(isLate && !compacted.isDone());
+            return scrub == null && parts.isEmpty() && compacted.isDone() && Staging.join(compacted);
+        }
+
+        private Scrub nextScrub() {
+            List<Scrub.Part> some = new ArrayList<>();
+            Range range = parts.getFirst().file().range;
+            for (long left = FILES_AT_ONCE * values.fileBytes();
+                    left > 0 && !parts.isEmpty() && parts.getFirst().file().range.equals(range);
+                    left -= some.getLast().end()) {
+                some.add(parts.removeFirst());
+            }
+            return new Scrub(database, values, reader, writer, isExported, some);
+        }
+    }
+}

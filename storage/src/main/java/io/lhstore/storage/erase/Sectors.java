@@ -1,0 +1,81 @@
+package io.lhstore.storage.erase;
+
+import io.lhstore.protocol.Range;
+import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
+
+/** The positions in equal parts, and for each the time and the floor at which its last erasure began. */
+final class Sectors {
+    static final int COUNT = 256;
+    private static final int POSITION_BITS = Long.SIZE - Integer.numberOfTrailingZeros(COUNT);
+
+    /** The sectors from {@code from}, up to {@code to}. */
+    record Span(int from, int to) {
+        Range range() {
+            return new Range((long) from << POSITION_BITS, ((long) to << POSITION_BITS) - 1);
+        }
+
+        int size() {
+            return to - from;
+        }
+    }
+
+    private final long[] millis = new long[COUNT];
+    private final long[] floors = new long[COUNT];
+
+    Sectors(ByteBuffer saved) {
+        for (int i = 0; saved.hasRemaining(); i++) {
+            millis[i] = saved.getLong();
+            floors[i] = saved.getLong();
+        }
+    }
+
+    byte[] save() {
+        ByteBuffer out = ByteBuffer.allocate(COUNT * 2 * Long.BYTES);
+        for (int i = 0; i < COUNT; i++) {
+            out.putLong(millis[i]).putLong(floors[i]);
+        }
+        return out.array();
+    }
+
+    /** A sector's time begins now if it has none yet, or if the clock was set back to before it. */
+    void notAfter(long now) {
+        for (int i = 0; i < COUNT; i++) {
+            millis[i] = millis[i] == 0 ? now : Math.min(millis[i], now);
+        }
+    }
+
+    long oldestMillis() {
+        return millis[oldest()];
+    }
+
+    long newestMillis() {
+        return IntStream.range(0, COUNT).mapToLong(i -> millis[i]).max().orElseThrow();
+    }
+
+    /** The one that has waited longest, with those after it, up to the next multiple of {@code size}. */
+    Span next(int size) {
+        int first = oldest();
+        return new Span(first, Math.min(COUNT, (first / size + 1) * size));
+    }
+
+    private int oldest() {
+        int oldest = 0;
+        for (int i = 1; i < COUNT; i++) {
+            oldest = millis[i] < millis[oldest] ? i : oldest;
+        }
+        return oldest;
+    }
+
+    /** Whether the span's last erasure had passed the change with this stamp. */
+    boolean isErasedThrough(Span span, long stamp) {
+        return IntStream.range(span.from, span.to).allMatch(i -> floors[i] > stamp);
+    }
+
+    void erased(Span span, long beganMillis, long floor) {
+        for (int i = span.from; i < span.to; i++) {
+            millis[i] = beganMillis;
+            floors[i] = floor;
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package io.lhstore.storage.values;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads a value file from its start, and checks every record. */
+public final class Records {
+    private static final int READ_BYTES = 256 << 10;
+
+    public final ValueFile file;
+    private final ValueLog values;
+    private final ByteBuffer window = ByteBuffer.allocate(READ_BYTES);
+    private int offset;
+
+    public Records(ValueLog values, ValueFile file) {
+        this.values = values;
+        this.file = file;
+    }
+
+    /** How far the file has been read. */
+    public int offset() {
+        return offset;
+    }
+
+    /** Goes on, or back, to the record at this offset. */
+    public void seek(int offset) {
+        this.offset = offset;
+    }
+
+    /** The next few that end by {@code end}, less the erased ones. Their bytes last until the next call. */
+    public List<ValueFile.Entry> next(int end) throws IOException {
+        ByteBuffer bytes = file.read(offset, window.clear().limit(Math.min(READ_BYTES, end - offset)));
+        if (bytes.limit() < ValueFile.HEADER_BYTES || ValueFile.lengthAt(bytes, 0) > end - offset) {
+            throw values.damaged(file, offset);
+        }
+        if (ValueFile.lengthAt(bytes, 0) > bytes.limit()) {
+            bytes = file.read(offset, ByteBuffer.allocate((int) ValueFile.lengthAt(bytes, 0)));
+        }
+        List<ValueFile.Entry> records = new ArrayList<>();
+        int at = 0;
+        do {
+            int length = (int) Math.min(ValueFile.lengthAt(bytes, at), bytes.limit() - at);
+            ValueFile.Entry record = ValueFile.decode(file.address(offset), bytes.slice(at, length));
+            if (record == null) {
+                throw values.damaged(file, offset);
+            }
+            if (!record.isErased()) {
+                records.add(record);
+            }
+            at += length;
+            offset += length;
+        } while (at + ValueFile.HEADER_BYTES <= bytes.limit() && at + ValueFile.lengthAt(bytes, at) <= bytes.limit());
+        return records;
+    }
+}

@@ -1,0 +1,240 @@
+package io.lhstore.storage;
+
+import static io.lhstore.core.io.RowsContract.key;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.Encoding;
+import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.io.Rows;
+import io.lhstore.protocol.Range;
+import io.lhstore.storage.os.FaultyDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Searches the rows' files for secrets, which are noise and so stay as they are under compression. The test moves the clock. */
+@Timeout(60)
+class ErasureTest {
+    private static final long HOUR = 3_600_000;
+    private static final long DAY = 24 * HOUR;
+    private static final int SMALL = 40;
+    private static final int LARGE = 3000;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    @TempDir
+    Path path;
+
+    private FaultyDisk disk;
+    private RocksRows rows;
+    private long now = 1000 * DAY;
+    private long time = 10;
+    private long safePoint = 1;
+
+    @BeforeEach
+    void create() throws IOException {
+        disk = new FaultyDisk(path);
+        Files.createDirectory(path.resolve("rows"));
+        RocksRows.create(path, TestFolder.MEMORY_BYTES, disk);
+        rows = RocksRows.open(path, TestFolder.MEMORY_BYTES, disk);
+        rows.erase(now, DAY);
+    }
+
+    @AfterEach
+    void close() {
+        rows.close();
+    }
+
+    private void restart() throws IOException {
+        rows.close();
+        rows = RocksRows.open(path, TestFolder.MEMORY_BYTES, disk);
+    }
+
+    private ByteString noise(int bytes) {
+        byte[] noise = new byte[bytes];
+        random.nextBytes(noise);
+        return ByteString.copyFrom(noise);
+    }
+
+    private Version write(ByteString key, ByteString value) {
+        time += 1000;
+        Version version = new Version(key, time - 1, time, value);
+        rows.write(0, List.of(version));
+        return version;
+    }
+
+    private void saveCheckpoint(ByteString checkpoint) {
+        rows.write(0, List.of(new RowChange.SaveCheckpoint(Encoding.of(checkpoint.toByteArray()))));
+        rows.flush();
+    }
+
+    private void releaseAll() {
+        rows.flush();
+        time += 1L << 40;
+        safePoint = time;
+        rows.collect(safePoint);
+    }
+
+    /** The clock stands still while a step is at work. */
+    private void pass(long millis) throws InterruptedException {
+        now += millis;
+        do {
+            rows.collect(safePoint);
+            rows.erase(now, DAY);
+            Thread.sleep(1);
+        } while (rows.metrics().get("erasure_running") > 0 || age() >= DAY * 3 / 4);
+    }
+
+    private void passADay() throws InterruptedException {
+        for (int hour = 0; hour < 24; hour++) {
+            pass(HOUR);
+        }
+    }
+
+    private long age() {
+        return rows.metrics().get("erasure_age_seconds") * 1000;
+    }
+
+    /** Looks for the middle of the secret, since compression may take its first bytes for a repetition. */
+    private List<String> filesWith(ByteString secret) throws IOException {
+        String text = secret.substring(8, 32).toString(ISO_8859_1);
+        List<String> names = new ArrayList<>();
+        try (Stream<Path> files = Files.walk(path)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                if (Files.readString(file, ISO_8859_1).contains(text)) {
+                    names.add(file.getFileName().toString());
+                }
+            }
+        } catch (NoSuchFileException | UncheckedIOException renamedMeanwhile) {
+            return filesWith(secret);
+        }
+        return names;
+    }
+
+    /** RocksDB deletes old tables in the background. */
+    private void assertGone(ByteString secret) throws Exception {
+        while (filesWith(secret).stream().anyMatch(name -> name.endsWith(".trash"))) {
+            Thread.sleep(5);
+        }
+        assertThat(filesWith(secret)).isEmpty();
+    }
+
+    @Test
+    void whatNoSnapshotNeedsIsInNoFileAfterADayOfRestarts() throws Exception {
+        List<ByteString> secrets = new ArrayList<>();
+        List<Version> kept = new ArrayList<>();
+        for (int row = 0; row < 40; row++) {
+            secrets.add(write(key("row" + row, ""), noise(row % 2 == 0 ? SMALL : LARGE)).value());
+            kept.add(write(key("kept" + row, ""), noise(LARGE)));
+        }
+        // The last of all keys, which the manifest therefore has.
+        ByteString column = noise(SMALL);
+        ByteString last = ByteString.fromHex("ffffffffffffffff00").concat(column);
+        write(last, noise(SMALL));
+        ByteString lockedValue = noise(SMALL);
+        saveCheckpoint(lockedValue);
+        assertThat(filesWith(column)).anyMatch(name -> name.startsWith("MANIFEST"));
+        secrets.addAll(List.of(column, lockedValue));
+        releaseAll();
+        pass(DAY);
+        for (ByteString secret : secrets) {
+            assertThat(filesWith(secret)).isNotEmpty();
+        }
+
+        for (int row = 0; row < 40; row++) {
+            Version version = write(key("row" + row, ""), row % 4 < 2 ? null : noise(SMALL));
+            kept.addAll(version.value() == null ? List.of() : List.of(version));
+        }
+        write(last, null);
+        saveCheckpoint(noise(SMALL));
+        releaseAll();
+        for (int hour = 0; hour < 24; hour++) {
+            pass(HOUR);
+            if (hour % 4 == 0) {
+                restart();
+            }
+        }
+
+        for (ByteString secret : secrets) {
+            assertGone(secret);
+        }
+        kept.forEach(version -> assertThat(rows.read(version.key(), Long.MAX_VALUE)).isEqualTo(version));
+    }
+
+    @Test
+    void aSnapshotKeepsOnlyWhatItCanRead() throws Exception {
+        Version older = write(key("row", ""), noise(LARGE));
+        Version seen = write(key("row", ""), noise(LARGE));
+        releaseAll();
+        Version later = write(key("row", ""), noise(LARGE));
+        write(key("row", ""), null);
+        passADay();
+
+        assertGone(older.value());
+        assertThat(rows.read(seen.key(), safePoint)).isEqualTo(seen);
+        assertThat(rows.read(seen.key(), later.commit() + 1)).isEqualTo(later);
+    }
+
+    @Test
+    void anExportKeepsARangeThatIsClearedMeanwhile() throws Exception {
+        Version version = write(key("row", ""), noise(LARGE));
+        releaseAll();
+        try (Rows.Export export = rows.export(Range.ALL)) {
+            rows.write(0, List.of(new RowChange.Clear(Range.ALL)));
+            now += DAY;
+            for (int call = 0; call < 50; call++) {
+                rows.erase(now, DAY);
+            }
+            assertThat(age()).isEqualTo(DAY);
+            assertThat(export.next(1)).containsExactly(version);
+        }
+        releaseAll();
+        passADay();
+        assertGone(version.value());
+    }
+
+    @Test
+    void aNodeWithoutWritesRewritesNothing() throws Exception {
+        write(key("row", ""), noise(LARGE));
+        releaseAll();
+        pass(DAY);
+        long written = rows.metrics().get("rows_compaction_written_bytes_total");
+        passADay();
+        assertThat(rows.metrics()).containsEntry("rows_compaction_written_bytes_total", written);
+    }
+
+    @Test
+    void aStartFinishesAValueThatWasHalfErasedAndCutsOffWhatWasNeverListed() throws Exception {
+        Version dead = write(key("row", ""), noise(LARGE));
+        Version alive = write(key("row", ""), noise(LARGE));
+        releaseAll();
+        disk.failNextSyncOfNames.set(true);
+        assertThatThrownBy(() -> pass(DAY)).hasMessageContaining("Input/output error");
+        Path file = path.resolve("values/1.values");
+        FaultyDisk.overwrite(file, 0, new byte[100]);
+        ByteString unlisted = noise(LARGE);
+        Files.write(file, unlisted.toByteArray(), StandardOpenOption.APPEND);
+
+        restart();
+        assertGone(dead.value().substring(LARGE / 2));
+        assertGone(unlisted);
+        passADay();
+        assertThat(rows.read(alive.key(), Long.MAX_VALUE)).isEqualTo(alive);
+    }
+}
