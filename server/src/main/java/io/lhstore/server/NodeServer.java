@@ -1,17 +1,16 @@
 package io.lhstore.server;
 
-import io.lhstore.protocol.wire.NodeInfo;
-import io.lhstore.core.io.Workers.Lane;
-import java.time.Instant;
 import io.lhstore.backup.NodeErrands;
 import io.lhstore.client.Store;
 import io.lhstore.client.engine.EngineCoordinator;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Environment;
+import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.node.MisconfiguredException;
 import io.lhstore.core.node.Node;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.server.loop.NodeLoop;
 import io.lhstore.server.loop.ThreadWorkers;
@@ -29,6 +28,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;

@@ -1,7 +1,6 @@
 package io.lhstore.server;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -9,8 +8,8 @@ import io.lhstore.client.ConflictException;
 import io.lhstore.client.Key;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
-import java.io.IOException;
 import io.lhstore.storage.os.Disk;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -124,9 +123,7 @@ class DeletedMeansGoneTest {
 
     /** One search could miss a secret that a compaction is moving. */
     private void awaitGone(Path root) {
-        await().atMost(PATIENCE)
-                .during(Duration.ofMillis(500))
-                .until(() -> filesWith(root, secrets), List::isEmpty);
+        await().atMost(PATIENCE).during(Duration.ofMillis(500)).until(() -> filesWith(root, secrets), List::isEmpty);
     }
 
     private static List<Path> filesWith(Path path, List<String> secrets) throws IOException {

@@ -185,6 +185,7 @@ record Scenario(
         settings = sometimes(dice, settings, Setting.MOVES_PER_NODE, 1, 8);
         settings = sometimes(dice, settings, Setting.NOTIFICATION_BYTES, 1000, 50_000);
         settings = sometimes(dice, settings, Setting.LOCK_BYTES, 3000, 30_000);
+        settings = sometimes(dice, settings, Setting.ERASE_MILLIS, 4000, 40_000);
         if (dice.chance(0.8)) {
             settings = settings.with(Setting.CHECKPOINT_BYTES, dice.scaled(500, 50_000));
         }

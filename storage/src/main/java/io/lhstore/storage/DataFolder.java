@@ -1,7 +1,5 @@
 package io.lhstore.storage;
 
-import java.time.Instant;
-import java.nio.file.attribute.FileTime;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -16,7 +14,9 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -105,7 +105,8 @@ public final class DataFolder implements AutoCloseable {
     /** Deletes what was {@linkplain #setAside set aside} before that time. */
     public void eraseDamaged(Instant before) throws IOException {
         Path damaged = lock.folder.resolve(DAMAGED);
-        if (Files.exists(damaged) && Files.getLastModifiedTime(damaged).toInstant().isBefore(before)) {
+        if (Files.exists(damaged)
+                && Files.getLastModifiedTime(damaged).toInstant().isBefore(before)) {
             Disk.deleteTree(damaged);
         }
     }

@@ -1,6 +1,5 @@
 package io.lhstore.storage;
 
-import io.lhstore.storage.erase.Eraser;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.core.io.DamagedException;
@@ -8,6 +7,7 @@ import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
 import io.lhstore.protocol.Range;
+import io.lhstore.storage.erase.Eraser;
 import io.lhstore.storage.gc.Census;
 import io.lhstore.storage.gc.Collector;
 import io.lhstore.storage.gc.Compactor;

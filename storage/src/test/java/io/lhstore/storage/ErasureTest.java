@@ -140,7 +140,8 @@ class ErasureTest {
         List<ByteString> secrets = new ArrayList<>();
         List<Version> kept = new ArrayList<>();
         for (int row = 0; row < 40; row++) {
-            secrets.add(write(key("row" + row, ""), noise(row % 2 == 0 ? SMALL : LARGE)).value());
+            secrets.add(write(key("row" + row, ""), noise(row % 2 == 0 ? SMALL : LARGE))
+                    .value());
             kept.add(write(key("kept" + row, ""), noise(LARGE)));
         }
         // The last of all keys, which the manifest therefore has.
@@ -174,7 +175,8 @@ class ErasureTest {
         for (ByteString secret : secrets) {
             assertGone(secret);
         }
-        kept.forEach(version -> assertThat(rows.read(version.key(), Long.MAX_VALUE)).isEqualTo(version));
+        kept.forEach(
+                version -> assertThat(rows.read(version.key(), Long.MAX_VALUE)).isEqualTo(version));
     }
 
     @Test

@@ -1,10 +1,9 @@
 package io.lhstore.core.node;
 
-import java.util.function.Consumer;
-import io.lhstore.core.io.Log;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Encoding;
 import io.lhstore.core.io.Environment;
+import io.lhstore.core.io.Log;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.io.Workers.Lane;
@@ -19,6 +18,7 @@ import io.lhstore.protocol.wire.LogBatch;
 import io.lhstore.protocol.wire.LogRecord;
 import io.lhstore.protocol.wire.Table;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The node's durable state is a checkpoint, stored with the rows, and the log after it. This takes checkpoints, so

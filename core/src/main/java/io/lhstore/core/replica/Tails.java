@@ -1,7 +1,7 @@
 package io.lhstore.core.replica;
 
-import io.lhstore.core.runtime.Period;
 import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.raft.Leader;
 import io.lhstore.raft.Tail;

@@ -147,7 +147,9 @@ public final class Eraser {
             List<Scrub.Part> some = new ArrayList<>();
             Range range = parts.getFirst().file().range;
             for (long left = FILES_AT_ONCE * values.fileBytes();
-                    left > 0 && !parts.isEmpty() && parts.getFirst().file().range.equals(range);
+                    left > 0
+                            && !parts.isEmpty()
+                            && parts.getFirst().file().range.equals(range);
                     left -= some.getLast().end()) {
                 some.add(parts.removeFirst());
             }

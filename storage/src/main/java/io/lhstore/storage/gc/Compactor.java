@@ -1,6 +1,5 @@
 package io.lhstore.storage.gc;
 
-import org.jspecify.annotations.Nullable;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.os.ThreadPriority;
 import io.lhstore.storage.rocks.Database;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.RocksDBException;

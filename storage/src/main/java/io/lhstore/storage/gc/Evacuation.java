@@ -1,6 +1,5 @@
 package io.lhstore.storage.gc;
 
-import io.lhstore.storage.values.Records;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.record.FlatKey;
@@ -9,10 +8,10 @@ import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rows.Rewrites;
 import io.lhstore.storage.rows.RowWriter;
 import io.lhstore.storage.rows.VersionReader;
+import io.lhstore.storage.values.Records;
 import io.lhstore.storage.values.ValueFile;
 import io.lhstore.storage.values.ValueLog;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.lhstore.storage.rocks;
 
-import org.rocksdb.MutableDBOptions;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.lhstore.core.io.DamagedException;
@@ -28,6 +27,7 @@ import java.util.stream.IntStream;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.MutableDBOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;

@@ -102,7 +102,8 @@ public final class Tuning implements AutoCloseable {
         cache = new LRUCache(cacheBytes, -1, false, INDEX_SHARE, 0);
         // A filter that has to be read from the disk costs as much as the block that it might spare.
         boolean skipsLastFilters = storedBytes > STORED_PER_FILTER_BYTE * cacheBytes * 2 / 3;
-        database = accepted(DBOptions.getDBOptionsFromProps(parse("""
+        database = accepted(DBOptions.getDBOptionsFromProps(
+                parse("""
                 atomic_flush=true
                 avoid_flush_during_shutdown=true
                 allow_concurrent_memtable_write=false
