@@ -476,12 +476,13 @@ class RecoveryFaultsTest extends Script {
         start(3, 1);
         List<Host> lost =
                 List.of(leader(Groups.ORACLE), followers(Groups.ORACLE).getFirst());
-        Host left = followers(Groups.ORACLE).getLast();
         lost.forEach(Host::destroy);
         boolean[] asking = {true};
-        keepAskingTheOracle(left, () -> asking[0]);
+        cluster.running().forEach(host -> keepAskingTheOracle(host, () -> asking[0]));
 
+        long began = world.now();
         recover();
+        assertThat(world.now() - began).isLessThan(5 * SECOND);
         asking[0] = false;
         put("k/", "served");
     }
