@@ -119,7 +119,7 @@ public final class Store implements AutoCloseable {
 
     /** Functions that run after keys change. */
     public Observers observers() {
-        return new ClusterObservers(lanes, executor, () -> admin().copying().layout());
+        return new ClusterObservers(lanes, executor);
     }
 
     /** Administration, over this store's connections. */

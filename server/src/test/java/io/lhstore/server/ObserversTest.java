@@ -246,11 +246,6 @@ class ObserversTest {
         Combiner narrow = new Combiner(store, "tally");
         Map<Key, Long> ones = IntStream.range(0, 50).boxed().collect(toMap(i -> Key.of("tallied" + i), i -> 1L));
         narrow.define();
-        // What this one records about its queues never commits.
-        try (Transaction tx = store.begin()) {
-            wide.add(tx, ones);
-            wide.add(tx, ones);
-        }
         write(tx -> wide.add(tx, ones));
 
         observers.drop("tally");
@@ -265,7 +260,6 @@ class ObserversTest {
         try (Snapshot snapshot = store.snapshot()) {
             assertThat(ones.keySet()).allMatch(key -> narrow.get(snapshot, key) == 1);
         }
-        write(tx -> tx.delete(Key.of("combiner:tally:queues")));
     }
 
     @Test

@@ -12,6 +12,7 @@ import io.lhstore.client.admin.Casualty;
 import io.lhstore.client.admin.Loss;
 import io.lhstore.client.admin.Recovery;
 import io.lhstore.client.engine.Backlogs;
+import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.runtime.Messages;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Generations;
@@ -468,6 +469,30 @@ class RecoveryFaultsTest extends Script {
 
         recover();
         assertThat(timestamp()).isGreaterThan(snapshot);
+    }
+
+    @Test
+    void aSnapshotAfterAJumpIsNotAnsweredWhileAPowerCutCouldMakeTheOracleRepeatIt() {
+        start(3, 1);
+        Host leader = leader(0);
+        get("k/");
+        seconds(30);
+        List<Host> storage = cluster.hosts().subList(3, 6);
+        storage.forEach(host -> host.hang(List.of(Lane.LOG)));
+        assertThat(await(ask(leader, getAt("k/", timestamp()))).getCode())
+                .as("an ordinary read needs no sync, even after a lull")
+                .isEqualTo(Code.OK);
+
+        long snapshot = advanceAnHour();
+        var answer = ask(leader, getAt("k/", snapshot));
+        world.run(SECOND / 5);
+        cluster.hosts().subList(0, 3).forEach(Host::destroy);
+        storage.forEach(Host::crash);
+        storage.forEach(Host::start);
+
+        recover();
+        assertThat(timestamp()).as("the jump is forgotten").isLessThan(snapshot);
+        assertThat(answer).isNotDone();
     }
 
     @Test

@@ -12,15 +12,12 @@ import io.lhstore.client.Transaction;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.Backlogs;
 import io.lhstore.client.engine.Engine;
-import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.Restorations;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketBacklog;
-import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Enlist;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.Request;
@@ -42,7 +39,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
@@ -54,10 +50,8 @@ public final class ClusterObservers implements Observers {
     private final Lanes lanes;
     private final Driver driver;
     private final Executor executor;
-    private final Supplier<Layout> layout;
 
-    public ClusterObservers(Lanes lanes, Executor executor, Supplier<Layout> layout) {
-        this.layout = layout;
+    public ClusterObservers(Lanes lanes, Executor executor) {
         this.lanes = lanes;
         this.driver = lanes.first();
         this.executor = executor;
@@ -88,16 +82,6 @@ public final class ClusterObservers implements Observers {
     @Override
     public void define(String name) {
         define(ObserverDefinition.newBuilder().setName(checked(name)).build());
-        ClusterJob restore = Restorations.running(layout.get().jobs());
-        if (restore != null && Restorations.isWhole(restore.getRestore())) {
-            // Workers may be started during a restore, when no key can be read.
-            return;
-        }
-        // It may be a combiner's that was dropped, whose running workers would never hear of what is still queued.
-        BlockingTransaction.transact(lanes.next(), transaction -> {
-            new CombinerQueues(name).notifyOfQueued(transaction, CombinerQueues.DEFAULT);
-            return transaction;
-        });
     }
 
     private void define(ObserverDefinition wanted) {
@@ -109,7 +93,8 @@ public final class ClusterObservers implements Observers {
             if (knowing == 0) {
                 ask(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setDefineObserver(wanted)));
             }
-            return knowing == survey.size();
+            return knowing == survey.size()
+                    && parts(survey, wanted.getName()).noneMatch(BucketBacklog.Observer::getSearching);
         });
     }
 

@@ -8,7 +8,7 @@ import io.lhstore.client.Observers;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
-import io.lhstore.client.driver.CombinerQueues;
+import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Timestamps;
 import java.io.ByteArrayOutputStream;
@@ -60,19 +60,16 @@ public final class Combiner {
     private final Store store;
     private final String name;
     private final int queues;
-    private final CombinerQueues rows;
-
-    /** Set once a committed transaction is known to have recorded that there are as many queues as this one uses. */
-    private volatile boolean recorded;
 
     /** With 4 queues. The name is that of its observer. */
     public Combiner(Store store, String name) {
-        this(store, name, CombinerQueues.DEFAULT);
+        this(store, name, 4);
     }
 
     /**
      * Each key belongs to one queue, and each queue is one row, folded by one transaction at a time. More queues fold
      * more at once, and fewer make additions cheaper. Users that disagree about the number only cause conflicts.
+     * No more than 4,096 are used.
      */
     public Combiner(Store store, String name, int queues) {
         if (queues < 1) {
@@ -80,8 +77,7 @@ public final class Combiner {
         }
         this.store = store;
         this.name = name;
-        this.queues = queues;
-        rows = new CombinerQueues(name);
+        this.queues = Math.min(queues, CombinerQueues.MOST);
     }
 
     /**
@@ -90,11 +86,6 @@ public final class Combiner {
      */
     public void define() {
         store.observers().define(name);
-        store.transact(transaction -> {
-            recordWidth(transaction);
-            return null;
-        });
-        notifyOfQueued();
     }
 
     /** Adds if and when the transaction commits. */
@@ -104,7 +95,6 @@ public final class Combiner {
 
     /** Costs one write for each queue that the keys belong to, so it is cheaper than adding one by one. */
     public void add(Transaction transaction, Map<Key, Long> amounts) {
-        recordWidth(transaction);
         Map<Integer, ByteArrayOutputStream> records = new HashMap<>();
         amounts.forEach((key, amount) -> {
             int queue = (int) Long.remainderUnsigned(Keys.hash(key.encoded()), queues);
@@ -130,7 +120,6 @@ public final class Combiner {
 
     /** Folds until the worker is closed, and tells the listener. If that throws, the fold is tried again later. */
     public Observers.Worker run(int concurrency, Listener listener) {
-        notifyOfQueued();
         Map<Key, Lock> turns = new ConcurrentHashMap<>();
         return store.observers().run(name, concurrency, (transaction, slot) -> {
             // Two slots of a queue share their busiest keys, so of two folds at once, one would be wasted.
@@ -150,29 +139,8 @@ public final class Combiner {
         });
     }
 
-    /** To drop an observer drops its notifications, but not the queues. */
-    private void notifyOfQueued() {
-        store.transact(transaction -> {
-            rows.notifyOfQueued(transaction, queues);
-            return null;
-        });
-    }
-
-    /** So that a user with fewer queues can find them all. */
-    private void recordWidth(Transaction transaction) {
-        if (recorded || queues <= CombinerQueues.DEFAULT) {
-            return;
-        }
-        CombinerQueues.Width width = rows.width(transaction);
-        if (width.queues() < queues) {
-            rows.widen(transaction, queues);
-        } else if (width.writer() != transaction.timestamp()) {
-            recorded = true;
-        }
-    }
-
     private void enqueue(Transaction transaction, int queue, byte[] record) {
-        byte[] row = rows.row(queue);
+        byte[] row = CombinerQueues.row(name, queue);
         long start = transaction.timestamp();
         // No two transactions share a start, and no two records of one transaction share a number.
         ByteBuffer column = ByteBuffer.allocate(3 * Long.BYTES)

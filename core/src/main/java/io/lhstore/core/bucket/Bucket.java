@@ -192,6 +192,7 @@ public final class Bucket implements Machine {
             case BucketCommand.Split _ -> split(replica);
             case BucketCommand.Observe observe -> pending.define(observe.observers());
             case BucketCommand.Spill spill -> pending.spill(spill.notices());
+            case BucketCommand.Queues queues -> pending.found(queues);
         }
     }
 
@@ -271,6 +272,7 @@ public final class Bucket implements Machine {
     }
 
     private void take(RestoreStep step) {
+        pending.searchAgain();
         if (availability.take(step, newest)) {
             pending.clear();
             rows.change(new RowChange.Clear(range()));

@@ -45,6 +45,9 @@ public sealed interface BucketCommand {
     /** Moves these notifications from memory to the ledger. */
     record Spill(List<ByteString> notices) implements BucketCommand {}
 
+    /** Notifies a combiner of the queues that have additions, as of that timestamp and version of the definitions. */
+    record Queues(String observer, long version, long timestamp, List<ByteString> notices) implements BucketCommand {}
+
     static BucketCommand decode(Command command) {
         return switch (command.getKind()) {
             case LOCK -> new Lock(command);
@@ -63,6 +66,13 @@ public sealed interface BucketCommand {
             case SPILL ->
                 new Spill(
                         Messages.parse(NoticeList.parser(), command.getValue()).getNoticesList());
+            case QUEUES ->
+                new Queues(
+                        command.getKey().toStringUtf8(),
+                        command.getStart(),
+                        command.getCommit(),
+                        Messages.parseCopy(NoticeList.parser(), command.getValue())
+                                .getNoticesList());
             case UNRECOGNIZED ->
                 throw new IllegalStateException(
                         "this lhstore is too old for a command in its log. Start a newer release on the same data folder");
@@ -99,13 +109,19 @@ public sealed interface BucketCommand {
             case Observe(ObserverSet observers) ->
                 of(Kind.OBSERVE).setValue(observers.toByteString()).build();
             case Spill(List<ByteString> notices) ->
-                of(Kind.SPILL)
-                        .setValue(NoticeList.newBuilder()
-                                .addAllNotices(notices)
-                                .build()
-                                .toByteString())
+                of(Kind.SPILL).setValue(list(notices)).build();
+            case Queues(String observer, long version, long timestamp, List<ByteString> notices) ->
+                of(Kind.QUEUES)
+                        .setKey(ByteString.copyFromUtf8(observer))
+                        .setStart(version)
+                        .setCommit(timestamp)
+                        .setValue(list(notices))
                         .build();
         };
+    }
+
+    private static ByteString list(List<ByteString> notices) {
+        return NoticeList.newBuilder().addAllNotices(notices).build().toByteString();
     }
 
     private static Command.Builder of(Kind kind) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,7 @@ public final class Pending implements BucketListener {
     private final Set<ByteString> locked = new HashSet<>();
 
     private final Map<String, Long> runs;
+    private final Set<String> searched;
     private ObserverSet observers;
     private long ledgerPages;
     private long bytes;
@@ -65,6 +67,7 @@ public final class Pending implements BucketListener {
         this.rows = rows;
         observers = state.getObservers();
         runs = new TreeMap<>(state.getRunsMap());
+        searched = new TreeSet<>(state.getSearchedList());
         ledgerPages = state.getLedgerPages();
         state.getNotificationsList().forEach(saved -> add(new Notification(saved)));
     }
@@ -86,6 +89,14 @@ public final class Pending implements BucketListener {
     public boolean isDefined(String observer) {
         return observers.getObserversList().stream()
                 .anyMatch(defined -> defined.getName().equals(observer));
+    }
+
+    /** Each may be a combiner's, whose queues were filled while no such observer was defined here. */
+    public List<String> unsearched() {
+        return observers.getObserversList().stream()
+                .filter(observer -> !observer.hasColumnPrefix() && !searched.contains(observer.getName()))
+                .map(ObserverDefinition::getName)
+                .toList();
     }
 
     /** Oldest first. */
@@ -157,6 +168,19 @@ public final class Pending implements BucketListener {
         }
     }
 
+    void found(BucketCommand.Queues queues) {
+        // Otherwise it may have been dropped and defined once more since the search, and another is due.
+        if (queues.version() == observers.getVersion()) {
+            searched.add(queues.observer());
+            queues.notices().forEach(notice -> changed(notice, queues.timestamp()));
+        }
+    }
+
+    /** The rows have changed, and not by commits. */
+    void searchAgain() {
+        searched.clear();
+    }
+
     /** The ledger goes with the rows. */
     void clear() {
         removeAll(_ -> true);
@@ -165,6 +189,7 @@ public final class Pending implements BucketListener {
     void define(ObserverSet newer) {
         observers = newer;
         runs.keySet().removeIf(observer -> !isDefined(observer));
+        searched.removeIf(observer -> !isDefined(observer));
         for (Notification dropped : removeAll(notification -> !isDefined(notification.observer()))) {
             if (dropped.isPage()) {
                 rows.accept(new RowChange.Version(dropped.notice(), dropped.last, dropped.last + 1, null));
@@ -196,7 +221,8 @@ public final class Pending implements BucketListener {
 
     /** Gives up what lies outside the range, as the state of the new bucket that has it. */
     PendingState splitOff(Range kept) {
-        PendingState.Builder child = PendingState.newBuilder().setObservers(observers);
+        PendingState.Builder child =
+                PendingState.newBuilder().setObservers(observers).addAllSearched(searched);
         removeAll(notification -> !kept.contains(Keys.position(notification.notice())))
                 .forEach(moved -> child.addNotifications(moved.save()));
         return child.build();
@@ -206,6 +232,7 @@ public final class Pending implements BucketListener {
         PendingState.Builder state = PendingState.newBuilder()
                 .setObservers(observers)
                 .putAllRuns(runs)
+                .addAllSearched(searched)
                 .setLedgerPages(ledgerPages);
         byNotice.values().forEach(notification -> state.addNotifications(notification.save()));
         return state.build();

@@ -73,7 +73,8 @@ public final class Node {
         context = new Context(settings, environment);
         oracleWatch = new OracleWatch(context);
         dispatcher = new Dispatcher(context);
-        bucketServices = new BucketServices(context, oracleWatch, dispatcher);
+        highWater = new HighWater(context);
+        bucketServices = new BucketServices(context, oracleWatch, dispatcher, highWater::covers);
         replicas = new Replicas(context, this::load);
         admission = new Admission(context);
         compatibility = new Compatibility(context, self);
@@ -84,7 +85,6 @@ public final class Node {
         succession = new Succession(context, membership, environment.network());
         starts = new Starts(context, environment.network());
         reporter = new Reporter(context, replicas, membership, directory, router);
-        highWater = new HighWater(context);
         checkpoints = new Checkpoints(context, environment, replicas, membership, starts, highWater);
         upkeep = new Upkeep(context, replicas, environment.log());
         lockMemory = new LockMemory(context, replicas);
@@ -170,6 +170,7 @@ public final class Node {
             dispatcher.tick();
             reporter.tick();
             succession.tick();
+            highWater.tick();
             recovery.tick();
             upkeep.tick();
             context.rows.writeSoon();

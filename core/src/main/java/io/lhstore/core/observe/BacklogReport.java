@@ -23,16 +23,18 @@ final class BacklogReport {
 
     private BacklogReport() {}
 
-    static void answer(Call call, Bucket bucket, Map<String, JobQueue> queues, Tenure tenure) {
+    static void answer(Call call, Bucket bucket, Map<String, JobQueue> queues, List<String> searching, Tenure tenure) {
         Pending pending = bucket.pending();
         List<Command> locks = bucket.locks().stream()
                 .filter(lock -> pending.concerns(lock.getKey()))
                 .toList();
         BucketBacklog.Builder backlog = BucketBacklog.newBuilder()
                 .setLastPosition(bucket.range().last())
-                .setLocks(locks.size());
+                .setLocks(locks.size()
+                        + (!searching.isEmpty() || bucket.availability().isClosed() ? 1 : 0));
         for (ObserverDefinition definition : pending.observers().getObserversList()) {
-            backlog.addObservers(of(definition, pending, queues));
+            backlog.addObservers(
+                    of(definition, pending, queues).setSearching(searching.contains(definition.getName())));
         }
         if (!call.request().getAskBacklog().getList()) {
             call.reply(Response.newBuilder().setBacklog(backlog));

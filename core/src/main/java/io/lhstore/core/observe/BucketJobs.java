@@ -5,6 +5,7 @@ import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.bucket.BucketCommand;
 import io.lhstore.core.bucket.Notification;
 import io.lhstore.core.bucket.Pending;
+import io.lhstore.core.oracle.OracleWatch;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.settings.Counter;
@@ -39,6 +40,7 @@ public final class BucketJobs implements Pending.Watcher {
     private final Tenure tenure;
     private final Dispatcher dispatcher;
     private final Consumer<BucketCommand> propose;
+    private final QueueSearch search;
     private final Map<ByteString, Job> jobs = new HashMap<>();
     private final Map<String, JobQueue> queues = new TreeMap<>();
 
@@ -49,24 +51,33 @@ public final class BucketJobs implements Pending.Watcher {
     private long proposedVersion;
 
     /** @param propose puts a command in the log behind all locks that were taken so far */
-    public BucketJobs(Bucket bucket, Tenure tenure, Dispatcher dispatcher, Consumer<BucketCommand> propose) {
+    public BucketJobs(
+            Bucket bucket, Tenure tenure, Dispatcher dispatcher, OracleWatch oracle, Consumer<BucketCommand> propose) {
         this.bucket = bucket;
         this.tenure = tenure;
         this.dispatcher = dispatcher;
         this.propose = propose;
         pending = bucket.pending();
         proposedVersion = pending.observers().getVersion();
+        search = new QueueSearch(bucket, tenure, oracle, propose);
         dispatcher.open(this);
         pending.watch(this);
         pending.all().forEach(this::needsRun);
+        // A bucket that was rebuilt may lack a definition that everybody else relies on.
+        followDefinitions();
     }
 
-    public void tick() {
+    private void followDefinitions() {
         ObserverSet observers = tenure.context().layout.observers();
         if (observers.getVersion() > proposedVersion) {
             proposedVersion = observers.getVersion();
             propose.accept(new BucketCommand.Observe(observers));
         }
+    }
+
+    public void tick() {
+        followDefinitions();
+        search.tick();
         queues.values().forEach(this::openPage);
         if (pending.bytes() > dispatcher.bytesPerBucket() && unappliedSpills == 0) {
             spill(dispatcher.bytesPerBucket());
@@ -96,7 +107,7 @@ public final class BucketJobs implements Pending.Watcher {
     }
 
     public void serveBacklog(Call call) {
-        tenure.confirm(() -> BacklogReport.answer(call, bucket, queues, tenure));
+        tenure.confirm(() -> BacklogReport.answer(call, bucket, queues, search.due(), tenure));
     }
 
     @Override
@@ -164,7 +175,7 @@ public final class BucketJobs implements Pending.Watcher {
     }
 
     public boolean isIdle() {
-        return pending.bytes() == 0;
+        return pending.bytes() == 0 && search.due().isEmpty();
     }
 
     BucketBacklog.Observer.Builder backlog(ObserverDefinition observer) {

@@ -2,6 +2,7 @@ package io.lhstore.core.recovery;
 
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.replica.Machine;
+import io.lhstore.core.replica.Rebuilder;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
@@ -27,6 +28,8 @@ public final class HighWater {
 
     private final Context context;
     private long mark;
+    private long logged;
+    private long durable;
 
     public HighWater(Context context) {
         this.context = context;
@@ -34,11 +37,33 @@ public final class HighWater {
 
     /** A request or an answer has it. A read leaves no other trace that outlasts a restart. */
     public void note(long timestamp) {
-        if (timestamp > mark - LEAD / 2 && timestamp > 0 && timestamp < LIMIT) {
-            mark = timestamp + LEAD;
+        if (timestamp > logged - LEAD / 2 && timestamp > 0 && timestamp < LIMIT) {
+            mark = Math.max(mark, timestamp + LEAD);
             if (context.layout.featureLevel() >= FEATURE_LEVEL) {
-                context.log.append(LogRecord.newBuilder().setHighWater(mark).build());
+                long next = mark;
+                logged = next;
+                context.log.append(LogRecord.newBuilder().setHighWater(next).build());
+                context.log.afterSync(() -> durable = next);
             }
+        }
+    }
+
+    /**
+     * Whether a rebuilt oracle would resume above this snapshot even if the power failed now. If not, as after a jump of
+     * the timestamps, it will once the log is synced.
+     */
+    public boolean covers(long snapshot) {
+        note(snapshot);
+        return snapshot <= durable + Rebuilder.ORACLE_MARGIN
+                || snapshot >= LIMIT
+                || context.layout.featureLevel() < FEATURE_LEVEL;
+    }
+
+    /** The mark keeps pace with the clock, but not with its jumps, so that the first read after a lull waits for nothing. */
+    public void tick() {
+        long now = Timestamps.ofMillis(context.clock.wall());
+        if (now <= mark + Rebuilder.ORACLE_MARGIN) {
+            note(now);
         }
     }
 

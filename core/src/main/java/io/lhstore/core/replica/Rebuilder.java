@@ -29,7 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Rebuilder {
     /** The lost oracle may have issued timestamps that no survivor has heard of. */
-    private static final long ORACLE_MARGIN_MILLIS = 10_000;
+    public static final long ORACLE_MARGIN = Timestamps.ofMillis(10_000);
+
+    private static final int OBSERVERS_LEVEL = 2;
 
     private final Basics context;
     private final Replicas replicas;
@@ -148,6 +150,10 @@ public final class Rebuilder {
         Table.Builder table = context.layout.since(0).toBuilder()
                 .setVersion(first)
                 .setRecovery(RecoveryPlans.succeed(context.layout.recovery(), plan));
+        if (context.layout.featureLevel() >= OBSERVERS_LEVEL) {
+            // A bucket may have logged later definitions than this table has.
+            table.getObserversBuilder().setVersion(first);
+        }
         List<Integer> down = RecoveryPlans.givenUp(plan);
         table.getPlacementsBuilderList().forEach(placement -> placement.setVersion(first));
         table.getMembersBuilderList().stream()
@@ -159,9 +165,7 @@ public final class Rebuilder {
     private Ceiling ceiling(@Nullable MessageLite saved) {
         Ceiling old = saved instanceof Ceiling survived ? survived : Ceiling.getDefaultInstance();
         long known = Math.max(plan.getHighest(), old.getTimestamp());
-        return old.toBuilder()
-                .setTimestamp(known + Timestamps.ofMillis(ORACLE_MARGIN_MILLIS))
-                .build();
+        return old.toBuilder().setTimestamp(known + ORACLE_MARGIN).build();
     }
 
     /** Whatever else claims the range here is a leftover from before a split. */
@@ -189,6 +193,8 @@ public final class Rebuilder {
                         .setDoubt(timestamp)
                         .setHorizon(Math.max(state.getHorizon(), timestamp))
                         .clearSplits()
+                        // It may have kept an addition and lost its trigger.
+                        .setPending(state.getPending().toBuilder().clearSearched())
                         .build());
         children.forEach((group, half) -> {
             Replica child = replicas.encounter(group);

@@ -10,11 +10,13 @@ import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response.Code;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /** A bucket's leader for one tenure. */
@@ -34,15 +36,21 @@ public final class BucketService implements Service {
     private final Loads loads;
     private final Resolver resolver;
     private final Period sweep;
+    private final Tenure tenure;
+    private final LongPredicate isNoted;
+    private final Waiters untilNoted = new Waiters();
 
     BucketService(Bucket bucket, Tenure tenure, BucketServices shared) {
         number = bucket.number();
+        this.tenure = tenure;
         context = tenure.context();
+        isNoted = shared.isNoted;
         cells = new Cells(bucket, tenure, shared.writes);
         gate = new Gate(number, bucket.availability(), context);
         lease = new Lease(bucket, tenure, cells.proposals, shared.oracle);
         marks = new ReadMarks(shared.reads, lease);
-        jobs = new BucketJobs(bucket, tenure, shared.dispatcher, command -> cells.proposals.add(command, null));
+        jobs = new BucketJobs(
+                bucket, tenure, shared.dispatcher, shared.oracle, command -> cells.proposals.add(command, null));
         gets = new Gets(tenure, cells, lease, marks);
         scans = new Scans(tenure, cells, lease, marks, shared.bulk, bucket);
         restoring = new Restoring(bucket, tenure, cells, lease, shared.oracle, gate);
@@ -61,6 +69,10 @@ public final class BucketService implements Service {
         }
         if ((request.hasGet() || request.hasScan() || request.hasChanges())
                 && SafePoint.refuses(call, context.safePoint(), context)) {
+            return;
+        }
+        if (Operation.of(request).stage() == Operation.Stage.READ && !isNoted.test(request.getTimestamp())) {
+            serveAfterSync(call);
             return;
         }
         switch (request.getOperationCase()) {
@@ -85,6 +97,17 @@ public final class BucketService implements Service {
             case TURN -> cells.turns.serve(cells.obtain(request.getKey()), call);
             default -> throw new IllegalArgumentException("not for a bucket: " + request.getOperationCase());
         }
+    }
+
+    private void serveAfterSync(Call call) {
+        if (untilNoted.isEmpty()) {
+            context.log.afterSync(() -> {
+                if (!tenure.isOver()) {
+                    untilNoted.release();
+                }
+            });
+        }
+        untilNoted.add(call, () -> serve(call));
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.lhstore.core.replica.Service;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
+import java.util.function.LongPredicate;
 
 /** Opens the services of the buckets that a node leads, and holds what they share. */
 public final class BucketServices {
@@ -20,7 +21,11 @@ public final class BucketServices {
     final Dispatcher dispatcher;
     final BulkQueue bulk;
 
-    public BucketServices(Context context, OracleWatch oracle, Dispatcher dispatcher) {
+    /** Whether a recovery would know of this snapshot. If not, it will after the log's next sync. */
+    final LongPredicate isNoted;
+
+    public BucketServices(Context context, OracleWatch oracle, Dispatcher dispatcher, LongPredicate isNoted) {
+        this.isNoted = isNoted;
         this.dispatcher = dispatcher;
         int slots = context.settings.getInt(Setting.RECENT_WRITE_SLOTS);
         writes = new KeyBounds(slots);
