@@ -6,6 +6,7 @@ import io.lhstore.server.Sizes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,9 @@ abstract class Experiment implements Callable<Integer> {
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for every node.")
     private Map<String, String> settings = Map.of();
 
+    @Option(names = "--jvm", paramLabel = "OPTION", description = "An option for every node's JVM.")
+    private List<String> jvmOptions = List.of();
+
     @Option(names = "--stores", paramLabel = "N", description = "Separate clients that share the load.")
     private int clients = 2;
 
@@ -58,6 +62,9 @@ abstract class Experiment implements Callable<Integer> {
                 shape().port(port).temporary().cpus(_ -> cores).set(settings);
         if (memory != null) {
             options.memory(memory);
+        }
+        if (!jvmOptions.isEmpty()) {
+            options.jvmOptions(_ -> jvmOptions);
         }
         Path folder = Files.createTempDirectory(parent, "lhstore-" + spec.name() + "-");
         var scorecard = new Scorecard(spec.commandLine().getOut());

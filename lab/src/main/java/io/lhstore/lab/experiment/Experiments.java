@@ -16,7 +16,6 @@ import picocli.CommandLine.Command;
             Growth.class,
             Steady.class,
             Failover.class,
-            Restarts.class,
             LargeRow.class,
             Overload.class,
             LargeInputs.class,
