@@ -80,6 +80,24 @@ class FailoverTest extends Script {
     }
 
     @Test
+    void aNodeThatFallsSilentWhileItTakesItsBucketsBackIsHandedNoMore() {
+        startLoaded();
+        Host host = cluster.hosts().getLast();
+        host.terminate();
+        until("it stops", () -> !host.isUp());
+        host.start();
+        until("it takes the first", () -> host.inspect().getLeaderCount() > 0);
+        world.run(50 * MILLI);
+        Runnable resume = host.pause();
+        long transfers = counter("leader_transfers");
+        seconds(2);
+
+        assertThat(counter("leader_transfers")).isEqualTo(transfers);
+        resume.run();
+        assertThat(longestMillis()).isLessThan(1000);
+    }
+
+    @Test
     void aResetThatOneFollowerSeesStartsNoElection() {
         start(3, BUCKETS);
         long elections = counter("elections_won");

@@ -195,7 +195,7 @@ class SlowNodesTest extends Script {
         assertThat(impaired()).containsExactly(4, 5);
 
         first.run();
-        seconds(8);
+        seconds(4);
         assertThat(impaired()).containsExactly(5, 6);
         second.run();
         third.run();

@@ -7,6 +7,7 @@ import io.lhstore.protocol.wire.Vitals;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -107,8 +108,7 @@ final class SlowNodes {
         }
         for (Case node : cases.values()) {
             if (now - node.slowAt > probation(node)) {
-                node.host.slowness = Impairment.UNIMPAIRED;
-                node.host.staysSlow = false;
+                trust(node);
             }
             node.host.overloaded &= now - node.relievedAt <= probationMillis / 4;
             node.window = new Evidence();
@@ -158,10 +158,28 @@ final class SlowNodes {
                 keepAside(node);
             } else if (swamped && !node.host.overloaded && node.host.leaders > 0) {
                 relieve(node);
-            } else if (count(NodeLoad::isSlow) < mostOf(count(_ -> true))) {
+            } else if (findPlace()) {
                 setAside(node);
             }
         }
+    }
+
+    /** Only so many are set aside. One that has been keeping up gives its place to one that is slow now. */
+    private boolean findPlace() {
+        if (count(NodeLoad::isSlow) < mostOf(count(_ -> true))) {
+            return true;
+        }
+        Optional<Case> recovered = cases.values().stream()
+                .filter(node -> node.host.live && node.host.isSlow() && node.score <= SLOW_SCORE / 2)
+                .filter(node -> now - node.slowAt > probation(node) / 4)
+                .findFirst();
+        recovered.ifPresent(SlowNodes::trust);
+        return recovered.isPresent();
+    }
+
+    private static void trust(Case node) {
+        node.host.slowness = Impairment.UNIMPAIRED;
+        node.host.staysSlow = false;
     }
 
     /** Well under half, so that the usual node is a sound one and can take over. */

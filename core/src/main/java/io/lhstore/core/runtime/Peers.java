@@ -117,8 +117,10 @@ public final class Peers {
         return state == State.LEAVING || state == State.ENDED;
     }
 
+    /** Whether it should be given nothing to lead just now: it has said so, or has said nothing for too long. */
     public boolean isStrained(int node, long now) {
-        return now < peer(node).strainedUntil;
+        Peer peer = peer(node);
+        return now < peer.strainedUntil || now - peer.heardAt >= FLAG_MILLIS;
     }
 
     public boolean anyFull() {
