@@ -123,16 +123,18 @@ public final class NodeCommand implements Callable<Integer> {
             return refuse(e);
         }
         if (owner != null) {
-            ProcessHandle.of(owner).ifPresentOrElse(process -> process.onExit().thenRun(() -> halt(0)), () -> halt(0));
+            ProcessHandle.of(owner)
+                    .ifPresentOrElse(
+                            process -> process.onExit().thenRun(() -> ProcessEnd.now(0)), () -> ProcessEnd.now(0));
         }
         try {
             NodeServer.run(config);
         } catch (MisconfiguredException e) {
-            halt(refuse(e));
+            ProcessEnd.now(refuse(e));
         } catch (Throwable failure) {
             LoggerFactory.getLogger(NodeCommand.class).error("the node stops: {}", failure.toString(), failure);
         }
-        halt(ExitCode.SOFTWARE);
+        ProcessEnd.now(ExitCode.SOFTWARE);
         return ExitCode.SOFTWARE;
     }
 
@@ -148,11 +150,6 @@ public final class NodeCommand implements Callable<Integer> {
             LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
         }
         return true;
-    }
-
-    /** Everything acknowledged is on the disk already, and tidying up could hang on a disk that has failed. */
-    private static void halt(int code) {
-        Runtime.getRuntime().halt(code);
     }
 
     private static int refuse(RuntimeException cause) {

@@ -46,6 +46,9 @@ final class NodeServer {
     /** Within the ten seconds that container runtimes allow. */
     private static final int LEAVE_SECONDS = 8;
 
+    /** What a JVM reports after SIGTERM. */
+    private static final int TERMINATED = 143;
+
     private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
 
     private final NodeConfig config;
@@ -206,7 +209,7 @@ final class NodeServer {
         }
     }
 
-    /** On SIGTERM. The process ends when this returns. */
+    /** On SIGTERM. It hangs up first, since Linux closes a process's sockets only after freeing its memory. */
     @SuppressWarnings("FutureReturnValueIgnored") // The polling ends with the process.
     private void handOver(Node node) {
         if (loop.stopped().isDone()) {
@@ -218,13 +221,14 @@ final class NodeServer {
             node.leave();
             Runnable poll = () -> {
                 if (node.hasLeft()) {
-                    outcome.complete("stopped");
+                    network.hangUp().thenRun(() -> outcome.complete("stopped"));
                 }
             };
             loop.scheduleWithFixedDelay(() -> loop.guard(poll), 0, 10, TimeUnit.MILLISECONDS);
         }));
         LOG.info(outcome.completeOnTimeout("stopped before all was handed over", LEAVE_SECONDS, TimeUnit.SECONDS)
                 .join());
+        ProcessEnd.now(TERMINATED);
     }
 
     /** From any thread but the loop's. */

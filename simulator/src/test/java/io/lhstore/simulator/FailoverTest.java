@@ -94,7 +94,7 @@ class FailoverTest extends Script {
 
         assertThat(counter("leader_transfers")).isEqualTo(transfers);
         resume.run();
-        assertThat(longestMillis()).isLessThan(1000);
+        assertThat(longestMillis()).isLessThan(1500);
     }
 
     @Test

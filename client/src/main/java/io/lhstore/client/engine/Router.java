@@ -14,6 +14,7 @@ import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -30,6 +31,12 @@ final class Router {
     private final Tally tally;
     /** Spreads clients over the nodes where any would do. */
     private final int spread;
+
+    /**
+     * The nodes that were out of reach, and have since neither been named as a leader nor said that they are at ease.
+     * They are busy catching up, so another is the better guess.
+     */
+    private final BitSet returning = new BitSet();
 
     private final Layout layout = new Layout();
     private int image = 1;
@@ -131,12 +138,16 @@ final class Router {
     private @Nullable Peer firstUsable(List<Integer> ids, int from) {
         Peer impaired = null;
         for (int i = 0; i < ids.size(); i++) {
-            Peer peer = member(ids.get((from + i) % ids.size()));
-            if (peer != null && peers.usable(peer)) {
-                if (!peer.impaired) {
-                    return peer;
-                }
+            int id = ids.get((from + i) % ids.size());
+            Peer peer = member(id);
+            if (peer == null) {
+                continue;
+            } else if (!peers.usable(peer)) {
+                returning.set(id);
+            } else if (peer.impaired || (returning.get(id) && from == 0)) {
                 impaired = peer;
+            } else {
+                return peer;
             }
         }
         return impaired;
@@ -203,11 +214,15 @@ final class Router {
             leaders = Arrays.copyOf(leaders, Math.max(slot + 1, leaders.length * 3 / 2));
         }
         leaders[slot] = id;
+        returning.clear(id);
     }
 
     void learn(Peer from, Frame frame) {
         if (frame.getTableVersion() > 0) {
             lastHeard = from;
+            if (!frame.getStrained()) {
+                returning.clear(frame.getFrom());
+            }
             featureLevel = Math.max(featureLevel, frame.getClusterLevel());
             hint(frame.getBuckets());
         }

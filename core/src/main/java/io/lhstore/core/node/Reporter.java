@@ -112,6 +112,7 @@ final class Reporter {
         return Condition.newBuilder()
                 .setDiskStuck(context.disk.isStuck())
                 .setImpairment(self == null ? Impairment.UNIMPAIRED : self.getImpairment())
+                .setSettling(replicas.isSettling())
                 .setControlSilent(controlSilent)
                 .setOracleSilent(oracleSilent && !controlSilent)
                 .addAllHoldups(control == null ? List.of() : control.holdups())

@@ -20,6 +20,8 @@ final class WarmUp {
 
     WarmUp(Tuning tuning) {
         electionMillis = tuning.electionMillis();
+        // It can't yet know how far behind it is.
+        behind(0);
     }
 
     void behind(long now) {

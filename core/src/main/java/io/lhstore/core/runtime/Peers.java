@@ -17,7 +17,7 @@ public final class Peers {
     /** How long a flag of a frame counts for, unless a later frame repeats it. */
     private static final long FLAG_MILLIS = 300;
 
-    /** Any frame makes a peer present or leaving again. */
+    /** Any frame ends a peer's silence. */
     private enum State {
         PRESENT,
         /** It did not answer. */
@@ -25,7 +25,9 @@ public final class Peers {
         /** It says that its process is about to end. */
         LEAVING,
         /** Its connection was reset, or it fell silent while leaving. */
-        ENDED
+        ENDED,
+        /** It has been strained ever since it ended: a new process, whose answers queue behind its catching up. */
+        RETURNING
     }
 
     private static final class Peer {
@@ -62,7 +64,8 @@ public final class Peers {
             peer.strainedUntil = now + FLAG_MILLIS;
         }
         if (peer.state != State.ENDED || now - peer.since >= LAST_WORDS_MILLIS) {
-            peer.enter(frame.getLeaving() ? State.LEAVING : State.PRESENT, now);
+            boolean returning = frame.getStrained() && (peer.state == State.ENDED || peer.state == State.RETURNING);
+            peer.enter(frame.getLeaving() ? State.LEAVING : returning ? State.RETURNING : State.PRESENT, now);
         }
         noteLocks(node, frame.getLockCutoff());
         if (frame.getDiskFull()) {
@@ -108,7 +111,11 @@ public final class Peers {
     /** Whether others should be asked first. */
     public boolean isSuspect(int node, long now) {
         Peer peer = peer(node);
-        return (peer.state == State.SILENT || peer.state == State.ENDED) && now - peer.since < MEMORY_MILLIS;
+        return switch (peer.state) {
+            case SILENT, ENDED -> now - peer.since < MEMORY_MILLIS;
+            case RETURNING -> now < peer.strainedUntil;
+            case PRESENT, LEAVING -> false;
+        };
     }
 
     /** Whether its process is about to end, or seems to have. Also of this node itself. */

@@ -163,7 +163,8 @@ public final class Failover extends AtPeak {
                         secondsUntil(
                                 outage,
                                 second -> second.millisAt(99) <= limit
-                                        && second.committed() * QUIET_SECONDS >= 0.9 * quiet(all).committed()),
+                                        && second.committed() * QUIET_SECONDS
+                                                >= 0.9 * quiet(all).committed()),
                         5);
             });
         }

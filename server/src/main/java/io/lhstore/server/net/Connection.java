@@ -8,6 +8,7 @@ import io.lhstore.transport.FrameDecoder;
 import io.lhstore.transport.PacedLoop;
 import io.lhstore.transport.Transport;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
@@ -331,6 +332,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing is left to do if closing fails.
     void close() {
-        channel.flush().close();
+        closing();
+    }
+
+    ChannelFuture closing() {
+        return channel.flush().close();
     }
 }

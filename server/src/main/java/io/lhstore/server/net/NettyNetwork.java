@@ -17,9 +17,12 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
+import io.netty.util.concurrent.PromiseCombiner;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -43,6 +46,8 @@ public final class NettyNetwork implements Network {
     private Consumer<String> peerLost = address -> {};
     private ObjLongConsumer<Frame> receiver = (frame, connection) -> {};
     private long lastNumber;
+    private @Nullable Channel port;
+    private @Nullable CompletableFuture<Void> hungUp;
 
     public NettyNetwork(NodeLoop loop, NetworkConfig config, ObjLongConsumer<Request.OperationCase> requestNanos) {
         this.loop = loop;
@@ -69,7 +74,7 @@ public final class NettyNetwork implements Network {
         loop.scheduleWithFixedDelay(() -> loop.guard(this::sweep), 1, 1, TimeUnit.SECONDS);
         loop.scheduleWithFixedDelay(
                 () -> socketThreads.review(seats.clients()), 0, SocketThreads.REVIEW_MILLIS, TimeUnit.MILLISECONDS);
-        return new ServerBootstrap()
+        ChannelFuture bound = new ServerBootstrap()
                 .group(loop)
                 .channel(Transport.serverChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
@@ -80,11 +85,28 @@ public final class NettyNetwork implements Network {
                     }
                 })
                 .bind(config.listen().resolve());
+        port = bound.channel();
+        return bound;
+    }
+
+    /** Closes the port and all connections for good, so that everybody turns to other nodes. */
+    public CompletableFuture<Void> hangUp() {
+        if (hungUp == null) {
+            hungUp = new CompletableFuture<>();
+            var _ = Objects.requireNonNull(port).close();
+            var closed = new PromiseCombiner(loop);
+            List.copyOf(connections.values()).forEach(connection -> closed.add(connection.closing()));
+            CompletableFuture<Void> all = hungUp;
+            closed.finish(loop.<Void>newPromise().addListener(done -> all.complete(null)));
+        }
+        return hungUp;
     }
 
     @Override
     public void send(String address, Frame frame) {
-        peer(address).send(frame);
+        if (hungUp == null) {
+            peer(address).send(frame);
+        }
     }
 
     @Override

@@ -69,6 +69,10 @@ final class Endpoint implements AutoCloseable {
         loop.submit(() -> network.socketThreads().use(count)).syncUninterruptibly();
     }
 
+    void hangUp() {
+        loop.submit(network::hangUp).syncUninterruptibly().getNow().join();
+    }
+
     long metric(String name) {
         return loop.submit(() -> network.metrics().get(name))
                 .syncUninterruptibly()

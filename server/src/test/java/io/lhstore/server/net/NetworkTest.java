@@ -1,6 +1,7 @@
 package io.lhstore.server.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -39,6 +40,26 @@ class NetworkTest {
             b.send(a.address, NOTE);
             assertThat(a.received.take()).isEqualTo(NOTE);
             assertThat(a.metric("connections")).isOne();
+        }
+    }
+
+    @Test
+    void aNodeThatHasHungUpCanBeReachedByNobodyAndCallsNobody() throws Exception {
+        try (Endpoint leaving = new Endpoint(null);
+                Endpoint peer = new Endpoint(null);
+                Caller client = new Caller(leaving.address).greet()) {
+            leaving.useSocketThreads(1);
+            client.send(Caller.ping(1)).receive();
+            leaving.send(peer.address, NOTE);
+            peer.received.take();
+
+            leaving.hangUp();
+            leaving.send(peer.address, NOTE);
+
+            assertThat(client.isCutOff()).isTrue();
+            assertThatIOException().isThrownBy(() -> new Caller(leaving.address));
+            await().until(() -> peer.metric("connections") == 0);
+            assertThat(peer.received).isEmpty();
         }
     }
 

@@ -1,0 +1,25 @@
+package io.lhstore.server;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import io.lhstore.storage.os.Libc;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.invoke.MethodHandle;
+
+/**
+ * Ends a node's process as a kill would. All that was acknowledged is on the disk already. Even {@link Runtime#halt} waits
+ * for RocksDB's running compactions, with the port open and nobody answering, and for ever if the disk hangs.
+ */
+final class ProcessEnd {
+    private static final MethodHandle EXIT = Libc.function("_exit", FunctionDescriptor.ofVoid(JAVA_INT));
+
+    private ProcessEnd() {}
+
+    static void now(int code) {
+        try {
+            EXIT.invokeExact(code);
+        } catch (Throwable e) {
+            throw new IllegalStateException("Cannot call _exit", e);
+        }
+    }
+}
