@@ -7,6 +7,7 @@ import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Processor;
 import io.lhstore.simulator.world.World;
 import java.util.List;
+import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
 
 /** One process that offers transactions through a few stores, at a rate that ignores their answers, as `bench` does. */
@@ -27,19 +28,24 @@ final class Generator {
 
     private final World world;
     private final Dice dice;
-    private final Program program;
+    private final Supplier<Program> programs;
     private Ended ended = new Ended();
     private int unfinished;
 
-    Generator(World world, List<Worker> workers, Program program) {
+    Generator(World world, List<Worker> workers, Supplier<Program> programs) {
         this.world = world;
         this.dice = world.newDice();
         this.workers = List.copyOf(workers);
-        this.program = program;
+        this.programs = programs;
     }
 
     void runOn(Processor processor) {
         workers.forEach(worker -> worker.client.loop.runOn(processor));
+    }
+
+    void stopFor(long duration) {
+        workers.forEach(worker -> worker.client.loop.pause());
+        world.after(duration, () -> workers.forEach(worker -> worker.client.loop.resume()));
     }
 
     void offer(double perSecondAndStore, long duration) {
@@ -73,7 +79,7 @@ final class Generator {
         long start = world.now();
         Worker worker = dice.pick(workers);
         unfinished++;
-        worker.launch(() -> worker.transact(program, true), succeeded -> {
+        worker.launch(() -> worker.transact(programs.get(), true), succeeded -> {
             unfinished--;
             if (succeeded) {
                 ended.latencies.recordValue(world.now() - start);

@@ -42,14 +42,19 @@ final class Round {
             Spread frames,
             Spread queueMillis,
             Spread startDelayMillis,
+            Spread requests,
             long refusals,
+            long resent,
+            long handOvers,
+            long elections,
             long forwarded,
             long refusedThird,
             long slowNodes) {
         @Override
         public String toString() {
             return ("%.0f commits/s/node; %d failed, %d dropped in %d generators; median/worst: p50 %s ms, p99 %s ms,"
-                            + " loop %s%%, frames/s %s, queue %s ms, start delay %s ms; %d shed, %d forwarded, %d refused a third; %d slow nodes")
+                            + " loop %s%%, frames/s %s, queue %s ms, start delay %s ms, requests for a commit %s;"
+                            + " %d shed, %d resent, %d hand-overs, %d elections, %d forwarded, %d refused a third; %d slow nodes")
                     .formatted(
                             commits,
                             failed,
@@ -61,17 +66,21 @@ final class Round {
                             frames,
                             queueMillis,
                             startDelayMillis,
+                            requests,
                             refusals,
+                            resent,
+                            handOvers,
+                            elections,
                             forwarded,
                             refusedThird,
                             slowNodes);
         }
     }
 
-    private record Reading(long busyMicros, long frames, long refusals) {
+    private record Reading(long busyMicros, long frames, long refusals, long handOvers, long elections) {
         static Reading of(Host host) {
             return new Reading(
-                    host.busyMicros(), count(host, Counter.FRAMES_SENT), count(host, Counter.OVERLOAD_REFUSALS));
+                    host.busyMicros(), count(host, Counter.FRAMES_SENT), count(host, Counter.OVERLOAD_REFUSALS), count(host, Counter.LEADER_TRANSFERS), count(host, Counter.ELECTIONS_WON));
         }
 
         private static long count(Host host, Counter counter) {
@@ -86,6 +95,8 @@ final class Round {
     private final List<Host> nodes;
     private final List<Reading> readings;
     private final long began;
+    private final List<Long> requests;
+    private final long resent;
     private final long forwarded;
     private final long refusedThird;
 
@@ -97,6 +108,8 @@ final class Round {
                 .toList();
         readings = nodes.stream().map(Reading::of).toList();
         began = cluster.world.now();
+        requests = generators.stream().map(own -> sum(own, Statistics::requests)).toList();
+        resent = sum(Statistics::retries);
         forwarded = forwarded();
         refusedThird = sum(Statistics::refusedThird);
         generators.forEach(Generator::takeEnded);
@@ -110,11 +123,20 @@ final class Round {
         List<Double> busy = new ArrayList<>();
         List<Double> frames = new ArrayList<>();
         long refusals = 0;
+        long handOvers = 0;
+        long elections = 0;
         for (int i = 0; i < nodes.size(); i++) {
             Reading now = Reading.of(nodes.get(i));
             busy.add(100 * (now.busyMicros - readings.get(i).busyMicros) / (seconds * SECOND));
             frames.add((now.frames - readings.get(i).frames) / seconds);
             refusals += Math.max(0, now.refusals - readings.get(i).refusals);
+            handOvers += Math.max(0, now.handOvers - readings.get(i).handOvers);
+            elections += Math.max(0, now.elections - readings.get(i).elections);
+        }
+        List<Double> requestsEach = new ArrayList<>();
+        for (int i = 0; i < generators.size(); i++) {
+            requestsEach.add((sum(generators.get(i), Statistics::requests) - requests.get(i))
+                    / Math.max(1.0, (double) latencies.get(i).getTotalCount()));
         }
         return new Figures(
                 latencies.stream().mapToLong(Histogram::getTotalCount).sum() / seconds / nodes.size(),
@@ -127,7 +149,11 @@ final class Round {
                 Spread.of(frames),
                 gauge(NodeInfo::getQueueMillis),
                 gauge(NodeInfo::getStartDelayMillis),
+                Spread.of(requestsEach),
                 refusals,
+                sum(Statistics::retries) - resent,
+                handOvers,
+                elections,
                 forwarded() - forwarded,
                 sum(Statistics::refusedThird) - refusedThird,
                 cluster.layout.members().stream()
@@ -153,8 +179,11 @@ final class Round {
     }
 
     private long sum(ToLongFunction<Statistics> count) {
-        return generators.stream()
-                .flatMap(generator -> generator.workers.stream())
+        return generators.stream().mapToLong(own -> sum(own, count)).sum();
+    }
+
+    private static long sum(Generator generator, ToLongFunction<Statistics> count) {
+        return generator.workers.stream()
                 .mapToLong(worker -> count.applyAsLong(worker.client.engine.statistics()))
                 .sum();
     }

@@ -22,6 +22,7 @@ import io.lhstore.simulator.world.Wires.Weather;
 import io.lhstore.simulator.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -78,6 +79,21 @@ final class Scale {
         @Option(names = "--round-trip", paramLabel = "MS", description = "The usual one. Default: 2.")
         int roundTripMillis = 2;
 
+        @Option(names = "--weak-node", paramLabel = "X", description = "The speed of one node, of the usual one.")
+        double weakNode;
+
+        @Option(
+                names = "--narrow",
+                paramLabel = "N",
+                description = "The frames a second that one generator's network takes. It stops for 2 s early on.")
+        int narrow;
+
+        @Option(names = "--hot", paramLabel = "X", description = "The share of the transactions that write one score.")
+        double hotShare;
+
+        @Option(names = "--cold", description = "The clients wake with no connections, and all code is slow at first.")
+        boolean cold;
+
         @Option(names = "--faults", description = "End with dying workers, a failover and a lost machine.")
         boolean faults;
 
@@ -108,6 +124,16 @@ final class Scale {
     /** Of the machines that hold no buckets, which have more cores. */
     private static final double LARGER_MACHINE = 2;
 
+    private static final double GENERATOR_MACHINE = 4;
+    private static final long GENERATOR_STOP = 2 * SECOND;
+
+    /** Cold code gains the rest of its speed evenly, over so many seconds. */
+    private static final double COLD_SPEED = 0.4;
+
+    private static final int COLD_SECONDS = 8;
+    private static final long SHORTEST_HANDSHAKE = 200 * MILLI;
+    private static final long LONGEST_HANDSHAKE = 3 * SECOND;
+
     private final Shape shape;
     private final World world;
     private final Dice dice;
@@ -118,6 +144,7 @@ final class Scale {
     private final List<Worker> workers = new ArrayList<>();
     private final List<Worker> helpers = new ArrayList<>();
     private final List<Generator> generators = new ArrayList<>();
+    private final List<Processor> processors = new ArrayList<>();
     private final Set<String> atRisk = new TreeSet<>();
     private long values;
 
@@ -147,6 +174,14 @@ final class Scale {
 
         List<Round.Figures> figures = new ArrayList<>();
         crawl("idle", 0, 1, figures);
+        if (shape.cold) {
+            wakeCold();
+        }
+        if (shape.narrow > 0) {
+            Generator first = generators.getFirst();
+            cluster.wires.narrow(first.workers.stream().map(worker -> worker.client.port).toList(), SECOND / shape.narrow);
+            world.after(SECOND, () -> first.stopFor(GENERATOR_STOP));
+        }
         crawl("crawl", shape.rate, shape.flood > 0 ? 1 : shape.rounds, figures);
         if (shape.flood > 0) {
             crawl("flood", shape.flood, shape.rounds, figures);
@@ -182,7 +217,7 @@ final class Scale {
         while (workers.size() < (shape.stores > 0 ? shape.stores : shape.nodes * 10 / 3)) {
             Worker worker = new Worker(new Client(cluster, history, "client" + workers.size(), Options.DEFAULT), true);
             workers.add(worker);
-            worker.launch(() -> worker.transact(this::visit, true), done -> {});
+            worker.launch(() -> worker.transact(visit(), true), done -> {});
         }
         for (int first = 0; first < workers.size(); first += STORES_PER_GENERATOR) {
             List<Worker> own = workers.subList(first, Math.min(workers.size(), first + STORES_PER_GENERATOR));
@@ -200,15 +235,40 @@ final class Scale {
         for (int i = 0; i < shape.nodes; i++) {
             speeds.add(StrictMath.pow(shape.spread, i / (shape.nodes - 1.0) - 0.5));
         }
+        if (shape.weakNode > 0) {
+            speeds.set(0, shape.weakNode);
+        }
         Collections.shuffle(speeds, dice);
         for (Host host : cluster.hosts()) {
             double speed = host.self().getRole() == Role.ANY ? speeds.removeLast() : LARGER_MACHINE;
-            host.runOn(new Processor(world.newDice(), shape.speed * speed, LONGEST_NODE_PAUSE));
+            host.runOn(processor(speed, LONGEST_NODE_PAUSE));
         }
         // A few stores that offer a whole cluster's load would be on machines to match.
-        double speed = Math.max(1, (double) shape.nodes / workers.size());
-        generators.forEach(
-                generator -> generator.runOn(new Processor(world.newDice(), speed, LONGEST_GENERATOR_PAUSE)));
+        double speed = GENERATOR_MACHINE * Math.max(1, shape.nodes / (3.0 * generators.size()));
+        generators.forEach(generator -> generator.runOn(processor(speed, LONGEST_GENERATOR_PAUSE)));
+    }
+
+    private Processor processor(double speed, long longestPause) {
+        processors.add(new Processor(world.newDice(), shape.speed * speed, longestPause));
+        return processors.getLast();
+    }
+
+    /** As on machines whose tunnel held a connection's first packets for seconds. */
+    private void wakeCold() {
+        for (Processor processor : processors) {
+            double warm = processor.speed();
+            for (int second = 0; second <= COLD_SECONDS; second++) {
+                double speed = warm * (COLD_SPEED + (1 - COLD_SPEED) * second / COLD_SECONDS);
+                world.after(second * SECOND, () -> processor.setSpeed(speed));
+            }
+        }
+        Set<List<Integer>> connected = new HashSet<>();
+        cluster.wires.tap((from, to, frame) -> {
+            if (from.endpoint() instanceof Client && connected.add(List.of(from.number(), to.number()))) {
+                cluster.wires.connect(from, to, dice.scaled(SHORTEST_HANDSHAKE, LONGEST_HANDSHAKE));
+            }
+            return frame;
+        });
     }
 
     private void crawl(String phase, int ratePerNode, int rounds, List<Round.Figures> figures) {
@@ -249,9 +309,14 @@ final class Scale {
     }
 
     /** Reads a page, a policy and a score, and writes the page, three links and the score. */
-    private CompletableFuture<?> visit(Client client, Recorded txn) {
+    private Program visit() {
+        boolean hot = dice.chance(shape.hotShare);
+        return (client, txn) -> visit(txn, hot);
+    }
+
+    private CompletableFuture<?> visit(Recorded txn, boolean hot) {
         String page = row("page") + "/";
-        String score = row("score") + "/";
+        String score = hot ? "hot/" : row("score") + "/";
         String policy = dice.chance(POPULAR_SHARE) ? "popular/" : row("host") + "/";
         return txn.get(List.of(page, policy, score)).thenRun(() -> {
             for (String key : List.of(page, score, link(), link(), link())) {

@@ -30,6 +30,7 @@ public final class Processor {
     private double speed;
     private long pauseStart;
     private long pauseEnd;
+    private long busyUntil;
 
     /** Each order of magnitude of pauses up to the longest is equally common. With 0 there are none. */
     public Processor(Dice dice, double speed, long longestPause) {
@@ -67,8 +68,14 @@ public final class Processor {
         return work;
     }
 
-    /** How long from now until the work is done. Loops that share a processor share its pauses, and not its time. */
+    /** How long from now until the work is done. Loops that share a processor wait for each other. */
     long duration(long now, long work) {
+        long start = Math.max(now, busyUntil);
+        busyUntil = start + durationAlone(start, work);
+        return busyUntil - now;
+    }
+
+    private long durationAlone(long now, long work) {
         long duration = Math.round(work / speed);
         if (longestPause == 0) {
             return duration;

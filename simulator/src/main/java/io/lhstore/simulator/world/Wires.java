@@ -63,6 +63,9 @@ public final class Wires {
     private final List<Delay> delays = new ArrayList<>();
     private final List<Tap> taps = new ArrayList<>();
     private final Map<Long, Long> lastDue = new HashMap<>();
+    private List<Port> narrowed = List.of();
+    private long narrowMicros;
+    private long narrowBusyUntil;
     private boolean ordered;
     private Weather weather = Weather.CALM;
 
@@ -91,6 +94,11 @@ public final class Wires {
         ordered = true;
     }
 
+    /** With {@link #keepOrder}: the connection is being made, and carries nothing until so much later. */
+    public void connect(Port from, Port to, long micros) {
+        inOrder(from, to, micros);
+    }
+
     public Cut cut(List<Port> from, List<Port> to, boolean holding) {
         Cut cut = new Cut(holding);
         from.forEach(port -> cut.from.add(port.number));
@@ -104,6 +112,12 @@ public final class Wires {
         Delay delay = new Delay(from, micros, chance, new HashMap<>());
         delays.add(delay);
         return () -> delays.remove(delay);
+    }
+
+    /** All frames to and from these ports wait in one queue, where each takes so long. */
+    public void narrow(List<Port> behind, long microsEach) {
+        narrowed = List.copyOf(behind);
+        narrowMicros = microsEach;
     }
 
     public void tap(Tap tap) {
@@ -180,6 +194,10 @@ public final class Wires {
 
     private long delayOf(Port from, Port to) {
         long micros = 0;
+        if (narrowed.contains(from) || narrowed.contains(to)) {
+            narrowBusyUntil = Math.max(narrowBusyUntil, world.now()) + narrowMicros;
+            micros = narrowBusyUntil - world.now();
+        }
         for (Delay delay : delays) {
             if (delay.from.equals(from)) {
                 long due = world.now() + (dice.chance(delay.chance) ? delay.micros : 0);
