@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.client.engine.Options;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.world.Latency;
+import io.lhstore.simulator.world.Wires.Weather;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -106,6 +108,29 @@ class HotRowsTest extends Script {
         LongSummaryStatistics slow = increment(6, Options.DEFAULT, 1500 * MILLI, A);
         finish();
         assertThat(slow.getCount()).isEqualTo(6);
+    }
+
+    /** The queue is served oldest first, so its head is always about to give up. */
+    @Test
+    void aRowThatIsOfferedTwiceWhatItCanTakeKeepsItsRate() {
+        start(3, 2);
+        cluster.wires.setWeather(new Weather(0, 0, Latency.steady(5 * MILLI)));
+        end = world.now() + 3 * SECOND;
+        LongSummaryStatistics peak = increment(4, Options.DEFAULT, 0, A);
+        finish();
+
+        LongSummaryStatistics flood = new LongSummaryStatistics();
+        Client client = client(impatient(2500));
+        long before = 0;
+        for (int second = 0; second < 12; second++) {
+            before = second == 6 ? flood.getCount() : before;
+            for (long i = 0, rate = 2 * peak.getCount() / 3; i < rate; i++) {
+                loops.add(on(client, () -> incrementOnce(client, flood, 0, List.of(A)).exceptionally(gaveUp -> null)));
+                world.run(SECOND / rate);
+            }
+        }
+        assertThat((flood.getCount() - before) / 6.0).isGreaterThan(0.7 * peak.getCount() / 3);
+        finish();
     }
 
     /** Unrestrained, nearly all 256 gather in the row's queue, and each waits most of a second. */

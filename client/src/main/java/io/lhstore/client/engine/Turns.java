@@ -65,7 +65,7 @@ final class Turns {
         CompletableFuture<Long> all = CompletableFuture.completedFuture(0L);
         Runnable waited = engine.restraint.waiting();
         for (ByteString key : wanted) {
-            all = all.thenCompose(previous -> engine.call(request(key, false), deadline))
+            all = all.thenCompose(previous -> await(key, deadline))
                     .thenApply(granted -> {
                         engine.tally.turns++;
                         held.put(key, granted.getGrant());
@@ -73,6 +73,15 @@ final class Turns {
                     });
         }
         return all.whenComplete((start, failure) -> waited.run());
+    }
+
+    /** The leader may hold the request a while longer, and would grant the oldest ticket a turn that nobody takes. */
+    private CompletableFuture<Response> await(ByteString key, long deadline) {
+        return engine.call(request(key, false), deadline).whenComplete((granted, failure) -> {
+            if (failure != null) {
+                release(key);
+            }
+        });
     }
 
     /** Gives up the keys that this attempt turns out not to write. */
