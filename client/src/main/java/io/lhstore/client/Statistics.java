@@ -16,6 +16,7 @@ package io.lhstore.client;
  * @param turns turns granted on contended keys
  * @param queuedMillis the sum of the waits for a place among {@code maxTransactions}, and of those beside a hot row
  * @param delayedMillis the sum of the waits for overloaded nodes
+ * @param allowanceMillis how much longer than usual every node now has to answer, because all answers come late
  */
 public record Statistics(
         int image,
@@ -30,9 +31,10 @@ public record Statistics(
         long conflicts,
         long turns,
         long queuedMillis,
-        long delayedMillis) {
+        long delayedMillis,
+ long allowanceMillis) {
 
-    /** The counts of both, with the larger image. */
+    /** The counts of both, with the larger image and allowance. */
     public Statistics plus(Statistics other) {
         return new Statistics(
                 Math.max(image, other.image),
@@ -47,6 +49,7 @@ public record Statistics(
                 conflicts + other.conflicts,
                 turns + other.turns,
                 queuedMillis + other.queuedMillis,
-                delayedMillis + other.delayedMillis);
+                delayedMillis + other.delayedMillis,
+ Math.max(allowanceMillis, other.allowanceMillis));
     }
 }

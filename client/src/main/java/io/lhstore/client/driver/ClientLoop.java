@@ -17,6 +17,7 @@ final class ClientLoop extends PacedLoop {
     private static final List<ClientLoop> ALL = new ArrayList<>();
     private static int last = -1;
 
+    final Starts starts = new Starts();
     private final Queue<Runnable> steps = new ArrayDeque<>();
 
     private int engines;
@@ -59,10 +60,11 @@ final class ClientLoop extends PacedLoop {
 
     @Override
     protected void endTurn() {
+        starts.beginTurn(step -> safeExecute(step));
         for (int due = steps.size(); due > 0; due--) {
             safeExecute(steps.remove());
         }
-        if (!steps.isEmpty()) {
+        if (!steps.isEmpty() || starts.areWanted()) {
             execute(this::beginTurn);
         }
     }

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +27,11 @@ final class Connections implements io.lhstore.client.engine.Transport {
     /** Queues an event for the engine, which must not be entered while it is sending. */
     private final Consumer<Consumer<Engine>> events;
 
+    private final BooleanSupplier mayStart;
     private final Map<String, Connection> open = new HashMap<>();
 
-    Connections(ClientLoop loop, @Nullable Tls tls, Consumer<Consumer<Engine>> events) {
+    Connections(ClientLoop loop, @Nullable Tls tls, Consumer<Consumer<Engine>> events, BooleanSupplier mayStart) {
+        this.mayStart = mayStart;
         this.loop = loop;
         this.tls = tls;
         this.events = events;
@@ -51,6 +54,11 @@ final class Connections implements io.lhstore.client.engine.Transport {
         if (connection != null) {
             connection.close();
         }
+    }
+
+    @Override
+    public boolean mayStart() {
+        return mayStart.getAsBoolean();
     }
 
     private final class Connection extends SimpleChannelInboundHandler<Frame> {

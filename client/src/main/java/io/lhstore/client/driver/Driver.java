@@ -39,8 +39,9 @@ public final class Driver {
         this.addresses = cluster.seeds();
         this.options = options;
         loop.countEngines(1);
+        Runnable step = this::step;
         this.engine = new Engine(
-                cluster, options, ThreadLocalRandom.current().nextLong(), new Connections(loop, tls, this::post));
+                cluster, options, ThreadLocalRandom.current().nextLong(), new Connections(loop, tls, this::post, () -> loop.starts.take(step)));
     }
 
     /** The addresses that the user gave. */

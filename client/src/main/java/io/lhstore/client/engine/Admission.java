@@ -4,6 +4,7 @@ import io.lhstore.client.UnavailableException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -12,30 +13,37 @@ import java.util.function.IntUnaryOperator;
  */
 final class Admission {
     private static final int QUEUE_LIMIT = 200_000;
-    private static final int CHECK_MILLIS = 10;
+    private static final int EXPIRY_CHECK_MILLIS = 100;
+    private static final int HOLD_CHECK_MILLIS = 10;
 
     private record Waiter(CompletableFuture<Void> admitted, long arrival, long deadline) {}
 
     private final Timers timers;
     private final Tally tally;
     private final IntUnaryOperator toHold;
+    private final BooleanSupplier mayStart;
     private int limit;
     private final Timers.Chore expiry;
+    /** It does nothing but have the engine flushed. */
+    private final Timers.Chore holdCheck;
+
     private final Queue<Waiter> queue = new ArrayDeque<>();
     private int inProgress;
 
     /** @param toHold given the number in progress, how many should wait briefly although there is room */
-    Admission(Timers timers, Tally tally, int limit, IntUnaryOperator toHold) {
+    Admission(Timers timers, Tally tally, int limit, IntUnaryOperator toHold, BooleanSupplier mayStart) {
+        this.mayStart = mayStart;
         this.tally = tally;
         this.toHold = toHold;
         this.timers = timers;
         this.limit = limit;
-        this.expiry = timers.chore(CHECK_MILLIS, this::expire);
+        this.expiry = timers.chore(EXPIRY_CHECK_MILLIS, this::expire);
+        this.holdCheck = timers.chore(HOLD_CHECK_MILLIS, () -> false);
     }
 
     /** If the result completes normally, the caller must {@link #leave}. */
     CompletableFuture<Void> enter(long deadline) {
-        if (queue.isEmpty() && isOpen() && toHold.applyAsInt(inProgress) == 0) {
+        if (queue.isEmpty() && isOpen() && toHold.applyAsInt(inProgress) == 0 && mayStart.getAsBoolean()) {
             inProgress++;
             return CompletableFuture.completedFuture(null);
         }
@@ -62,7 +70,14 @@ final class Admission {
 
     /** Apart from {@link #leave}, so that a run of transactions that fail at once does not recurse. */
     void admit() {
-        while (!queue.isEmpty() && isOpen() && !isHeld(queue.element())) {
+        while (!queue.isEmpty() && isOpen()) {
+            if (isHeld(queue.element())) {
+                holdCheck.wake();
+                return;
+            }
+            if (!mayStart.getAsBoolean()) {
+                return;
+            }
             inProgress++;
             tally.queuedMillis += timers.now() - queue.element().arrival;
             queue.remove().admitted.complete(null);

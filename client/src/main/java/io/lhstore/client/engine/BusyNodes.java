@@ -36,7 +36,7 @@ final class BusyNodes {
         CompletableFuture<Void> pass(Collection<ByteString> keys, long deadline) {
             double share = begun ? LATER_SHARE : 1;
             begun |= !keys.isEmpty();
-            if (timers.now() >= anyBusyUntil) {
+            if (!isAnyBusy()) {
                 return PASSED;
             }
             if (luck == 0) {
@@ -89,6 +89,10 @@ final class BusyNodes {
         this.random = random;
         this.leaderOf = leaderOf;
         checker = timers.chore(CHECK_MILLIS, this::check);
+    }
+
+    boolean isAnyBusy() {
+        return timers.now() < anyBusyUntil;
     }
 
     /** Every frame tells its sender's delay. */

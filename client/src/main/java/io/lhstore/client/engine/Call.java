@@ -23,6 +23,7 @@ final class Call {
     @Nullable
     Peer peer;
 
+    long firstSentAt;
     long sentAt;
     int bytes;
     int retries;
@@ -46,6 +47,11 @@ final class Call {
 
     boolean isParked() {
         return request.getTakeWork().getLimit() > 0;
+    }
+
+    /** Whether a node with time to spare may yet take long over it. */
+    boolean waitsForOthers() {
+        return isParked() || request.hasTurn();
     }
 
     /** Whether it ends a transaction, or confirms that one has ended. A store that closes waits for these. */

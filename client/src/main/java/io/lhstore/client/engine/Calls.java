@@ -77,9 +77,15 @@ final class Calls {
             sweptAt = timers.now();
             sweeper.wake();
         }
+        call.firstSentAt = timers.now();
         call.request.setId(nextId++);
         pending.put(call.request.getId(), call);
         send(call, router.choose(call));
+    }
+
+    /** See {@link Lag#allowanceMillis}. */
+    long allowanceMillis() {
+        return peers.lag.allowanceMillis();
     }
 
     /** 0 until a node has answered. */
@@ -154,6 +160,9 @@ final class Calls {
         for (Response response : frame.getResponsesList()) {
             Call call = pending.get(response.getId());
             if (call != null) {
+                if (response.getCode() == Response.Code.OK && !call.waitsForOthers()) {
+                    peers.lag.answered(response.getId(), call.peer == peer ? call.sentAt : call.firstSentAt);
+                }
                 router.learn(call, frame.getFrom(), response);
                 answer(call, peer, frame.getFrom(), response);
                 if (response.getForwards() > 0 || response.getCode() == Response.Code.RETRY) {
@@ -305,7 +314,7 @@ final class Calls {
         long waited = timers.now() - Math.max(call.sentAt + call.bytes / SLOWEST_BYTES_PER_MILLI, peer.streamedAt);
         if (peer.suspect && waited >= HELD_MILLIS && !router.choose(call).suspect) {
             leaveSuspect(call, peer, true);
-        } else if (waited >= LOST_MILLIS + peer.waitingBytes / SLOWEST_BYTES_PER_MILLI) {
+        } else if (waited >= LOST_MILLIS + peers.lag.allowanceMillis() + peer.waitingBytes / SLOWEST_BYTES_PER_MILLI) {
             call.rotation++;
             retry(call, true);
         }

@@ -48,10 +48,10 @@ public final class Engine {
         this.router = new Router(cluster, peers, options, tally, random.nextInt(1_000_003));
         this.calls = new Calls(timers, peers, router, backoff, tally);
         this.oracle = new Oracle(timers, calls);
-        this.renewals = new Renewals(timers, calls);
         this.busyNodes = new BusyNodes(timers, random, router::leaderOf, tally);
-        this.admission = new Admission(timers, tally, options.maxTransactions(), restraint::toHold);
-        this.readAdmission = new Admission(timers, tally, READS_AT_ONCE, inProgress -> 0);
+        this.renewals = new Renewals(timers, calls, busyNodes);
+        this.admission = new Admission(timers, tally, options.maxTransactions(), restraint::toHold, transport::mayStart);
+        this.readAdmission = new Admission(timers, tally, READS_AT_ONCE, inProgress -> 0, () -> true);
     }
 
     /** Sets the time, in milliseconds from any origin, and does what is due. */
@@ -170,7 +170,7 @@ public final class Engine {
     }
 
     public Statistics statistics() {
-        return tally.statistics(router.image());
+        return tally.statistics(router.image(), calls.allowanceMillis());
     }
 
     /** Fails what has not reached its commit, and completes once the rest, and all clean-up, has been delivered. */

@@ -24,8 +24,6 @@ final class Peer {
     long streamedAt = Long.MIN_VALUE;
     /** It hung up or fell silent, and has not been heard since. */
     boolean suspect;
-    /** It is suspect for its silence, and not for a broken connection, so it may only be slow. */
-    boolean silent;
     /** Why it is suspect, in words for the user. */
     String trouble = "";
     /** Its last answer came from another cluster. */
@@ -59,20 +57,17 @@ final class Peer {
 
     void fellSilent() {
         suspect = true;
-        silent = true;
         trouble = "no answer";
     }
 
     void hungUp(String reason) {
         suspect = true;
-        silent = false;
         trouble = reason;
     }
 
     void heard(long now) {
         foreign = false;
         suspect = false;
-        silent = false;
         quietSince = now;
     }
 }

@@ -28,11 +28,6 @@ final class Peers {
     private static final int SUSPECT_PING_MILLIS = 500;
     private static final int MOST_ALLOWANCE_MILLIS = 1000;
 
-    /** Each node that was taken for silent and then answered adds this to the patience with all, for a while. */
-    private static final int FALSE_ALARM_MILLIS = 200;
-
-    private static final int MOST_EXTRA_MILLIS = 2000;
-    private static final int MILLIS_TO_FORGET_ONE = 10;
     /** A ping queues behind the data before it, so that data gets time to pass at this rate. */
     private static final int SLOW_BYTES_PER_MILLI = 20_000;
 
@@ -42,6 +37,7 @@ final class Peers {
     private static final int LINGER_CHECK_MILLIS = 100;
     private static final int IDLE_MILLIS = 60_000;
 
+    final Lag lag;
     private final Timers timers;
     private final Transport transport;
     private final Tally tally;
@@ -54,10 +50,10 @@ final class Peers {
 
     private final Timers.Chore lingerEnd;
     private final Timers.Chore idleCheck;
-    private long waryUntil;
 
     Peers(Timers timers, Transport transport, Tally tally) {
         this.timers = timers;
+        this.lag = new Lag(timers);
         this.transport = transport;
         this.tally = tally;
         this.lingerEnd = timers.chore(LINGER_CHECK_MILLIS, this::hurryLingering);
@@ -149,16 +145,7 @@ final class Peers {
     }
 
     void heard(Peer peer) {
-        if (peer.silent) {
-            long extra = Math.min(extraPatience() + FALSE_ALARM_MILLIS, MOST_EXTRA_MILLIS);
-            waryUntil = timers.now() + extra * MILLIS_TO_FORGET_ONE;
-        }
         peer.heard(timers.now());
-    }
-
-    /** Where the network or this process is slow, every node seems silent, and going round them only adds traffic. */
-    private long extraPatience() {
-        return Math.max(0, waryUntil - timers.now()) / MILLIS_TO_FORGET_ONE;
     }
 
     void disconnected(Peer peer, String reason) {
@@ -191,15 +178,15 @@ final class Peers {
             if (silence >= PING_MILLIS) {
                 pingEvery(peer, peer.suspect ? SUSPECT_PING_MILLIS : PING_MILLIS);
             }
-            if (silence >= SUSPECT_MILLIS + extraPatience() + peer.waitingBytes / SLOW_BYTES_PER_MILLI) {
+            if (silence >= SUSPECT_MILLIS + peer.waitingBytes / SLOW_BYTES_PER_MILLI) {
                 peer.fellSilent();
             }
         }
     }
 
     /** A node that says it is overloaded is slow to answer, and pings from every client would finish it off. */
-    private int allowance(Peer peer) {
-        return Math.min(peer.startDelayMillis(timers.now()), MOST_ALLOWANCE_MILLIS);
+    private long allowance(Peer peer) {
+        return Math.max(lag.allowanceMillis(), Math.min(peer.startDelayMillis(timers.now()), MOST_ALLOWANCE_MILLIS));
     }
 
     private void pingEvery(Peer peer, int millis) {

@@ -17,7 +17,7 @@ final class Tally {
     long queuedMillis;
     long delayedMillis;
 
-    Statistics statistics(int image) {
+    Statistics statistics(int image, long allowanceMillis) {
         return new Statistics(
                 image,
                 requests,
@@ -31,6 +31,7 @@ final class Tally {
                 conflicts,
                 turns,
                 queuedMillis,
-                delayedMillis);
+                delayedMillis,
+ allowanceMillis);
     }
 }
