@@ -27,6 +27,14 @@ final class StartDelay {
 
     private static final double CALM_MILLIS = 250;
 
+    /**
+     * A delay relieves only part of a node's work, and a longer queue makes larger batches. So each millisecond of queue
+     * beyond the target is worth only this much delay, up to a few times the target.
+     */
+    private static final int DELAY_PER_QUEUE = 20;
+
+    private static final int MOST_TARGETS = 3;
+
     private static final int LONGEST_STEP_MILLIS = 1000;
     private static final int LONGEST_MILLIS = 60_000;
 
@@ -58,7 +66,7 @@ final class StartDelay {
         standingMillis = queueMillis;
         window.forEach(sample -> standingMillis = Math.min(standingMillis, sample.queueMillis));
         boolean loaded = requests - window.getFirst().requests >= LEAST_REQUESTS;
-        double excess = loaded ? (double) standingMillis / targetMillis - 1 : -1;
+        double excess = loaded ? standingMillis / target() - 1 : -1;
         if (excess > -0.5) {
             queuedAt = now;
         }
@@ -67,10 +75,14 @@ final class StartDelay {
         millis = Math.clamp(millis + growth * step, 0, LONGEST_MILLIS);
     }
 
+    private double target() {
+        return Math.min(targetMillis + millis / DELAY_PER_QUEUE, MOST_TARGETS * (double) targetMillis);
+    }
+
     int millis() {
         return millis == 0
                 ? 0
-                : (int) Math.clamp(millis + DAMPING * (standingMillis - targetMillis), 0, LONGEST_MILLIS);
+                : (int) Math.clamp(millis + DAMPING * (standingMillis - target()), 0, LONGEST_MILLIS);
     }
 
     /** The shortest queue of the window. */

@@ -22,9 +22,17 @@ class StartDelayTest {
     void theDelayGrowsInProportionToTheQueue() {
         turns(10, TARGET, 50);
         assertThat(delay.millis()).isZero();
-        turns(2, 2 * TARGET, 50);
-        turns(100, 2 * TARGET, 50);
-        assertThat(delay.millis()).isEqualTo(100 * (2 * TARGET + 10) / 2 + 6 * TARGET);
+        // From here on, the delay is so long that the target is three times its own.
+        turns(100, 6 * TARGET, 50);
+        int before = delay.millis();
+        turns(100, 6 * TARGET, 50);
+        assertThat(delay.millis() - before).isEqualTo(100 * (6 * TARGET + 10) / 2);
+    }
+
+    @Test
+    void aModerateQueueThatNoDelayShortensDoesNotWindItUp() {
+        turns(2000, 5 * TARGET / 2, 50);
+        assertThat(delay.millis()).isBetween(500, 1500);
     }
 
     @Test
@@ -36,7 +44,7 @@ class StartDelayTest {
 
     @Test
     void tenSecondsOfDelayAreForgottenWithinFive() {
-        turns(50, 190, 50);
+        turns(25, 390, 50);
         assertThat(delay.millis()).isGreaterThan(9000);
         turns(500, 0, 50);
         assertThat(delay.millis()).isZero();
