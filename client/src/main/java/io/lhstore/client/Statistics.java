@@ -32,7 +32,7 @@ public record Statistics(
         long turns,
         long queuedMillis,
         long delayedMillis,
- long allowanceMillis) {
+        long allowanceMillis) {
 
     /** The counts of both, with the larger image and allowance. */
     public Statistics plus(Statistics other) {
@@ -50,6 +50,6 @@ public record Statistics(
                 turns + other.turns,
                 queuedMillis + other.queuedMillis,
                 delayedMillis + other.delayedMillis,
- Math.max(allowanceMillis, other.allowanceMillis));
+                Math.max(allowanceMillis, other.allowanceMillis));
     }
 }

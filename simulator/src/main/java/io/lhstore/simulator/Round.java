@@ -80,7 +80,11 @@ final class Round {
     private record Reading(long busyMicros, long frames, long refusals, long handOvers, long elections) {
         static Reading of(Host host) {
             return new Reading(
-                    host.busyMicros(), count(host, Counter.FRAMES_SENT), count(host, Counter.OVERLOAD_REFUSALS), count(host, Counter.LEADER_TRANSFERS), count(host, Counter.ELECTIONS_WON));
+                    host.busyMicros(),
+                    count(host, Counter.FRAMES_SENT),
+                    count(host, Counter.OVERLOAD_REFUSALS),
+                    count(host, Counter.LEADER_TRANSFERS),
+                    count(host, Counter.ELECTIONS_WON));
         }
 
         private static long count(Host host, Counter counter) {
@@ -108,7 +112,8 @@ final class Round {
                 .toList();
         readings = nodes.stream().map(Reading::of).toList();
         began = cluster.world.now();
-        requests = generators.stream().map(own -> sum(own, Statistics::requests)).toList();
+        requests =
+                generators.stream().map(own -> sum(own, Statistics::requests)).toList();
         resent = sum(Statistics::retries);
         forwarded = forwarded();
         refusedThird = sum(Statistics::refusedThird);

@@ -179,7 +179,8 @@ final class Scale {
         }
         if (shape.narrow > 0) {
             Generator first = generators.getFirst();
-            cluster.wires.narrow(first.workers.stream().map(worker -> worker.client.port).toList(), SECOND / shape.narrow);
+            cluster.wires.narrow(
+                    first.workers.stream().map(worker -> worker.client.port).toList(), SECOND / shape.narrow);
             world.after(SECOND, () -> first.stopFor(GENERATOR_STOP));
         }
         crawl("crawl", shape.rate, shape.flood > 0 ? 1 : shape.rounds, figures);

@@ -20,7 +20,9 @@ class FallingBehindTest extends Script {
     void storesThatFellBehindCatchUp() {
         start(NODES, 2 * NODES);
         cluster.wires.keepOrder();
-        List<Worker> workers = IntStream.range(0, STORES).mapToObj(i -> new Worker(client(), true)).toList();
+        List<Worker> workers = IntStream.range(0, STORES)
+                .mapToObj(i -> new Worker(client(), true))
+                .toList();
         Generator generator = new Generator(world, workers, () -> (client, txn) -> {
             List<String> keys = List.of(row(), row(), row());
             return txn.get(keys).thenRun(() -> keys.forEach(key -> txn.write(key, "v" + ++rows)));

@@ -4,6 +4,7 @@ import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Impairment;
@@ -13,6 +14,7 @@ import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Processor;
 import io.lhstore.simulator.world.Wires;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -62,8 +64,7 @@ class HeadroomTest extends Script {
     void aMachineOfHalfTheSpeedLeadsLessUntilTheLoadEnds() {
         startWithOneAt(0.5);
         assertThat(busy(2).getFirst()).isGreaterThan(0.85);
-        // It ends up only just short of time, which takes long to show. Then it may take a few back.
-        busy(50);
+        busy(12);
 
         long transfers = counter("leader_transfers");
         Host control = leader(Groups.CONTROL);
@@ -84,24 +85,52 @@ class HeadroomTest extends Script {
     @Test
     void noiseBelowTheKneeMovesNothing() {
         start(NODES, NODES * SHARE);
+        seconds(10);
+        assertThat(transfersWhile(60, node -> 60 + 12 * node / NODES)).isZero();
+    }
+
+    /** Its host takes the processor away for 10 s in every 40, which no number of hand-overs makes up for. */
+    @Test
+    void aNodeThatIsBusyNowAndThenDoesNotGetItsLeadersBackInBetween() {
+        controlNodes = 3;
+        start(NODES, NODES * SHARE);
+        seconds(10);
+        IntUnaryOperator percent = node -> node == controlNodes + NODES && world.now() / SECOND % 40 < 10 ? 95 : 62;
+        transfersWhile(40, percent);
+        assertThat(transfersWhile(80, percent)).isLessThan(5);
+    }
+
+    @Test
+    void aNodeWithAQueueIsHelpedThoughNobodyHasTimeToSpare() {
+        controlNodes = 3;
+        start(NODES, NODES * SHARE);
+        seconds(10);
+        transfersWhile(10, node -> node == controlNodes + NODES ? 170 : 78);
+        assertThat(cluster.hosts().getLast().inspect().getLeaderCount()).isLessThan(SHARE / 2);
+    }
+
+    /** The nodes report these busy shares, with noise. What is beyond 100 is the lateness of their ticks. */
+    private long transfersWhile(int seconds, IntUnaryOperator percentByNode) {
         Dice dice = world.newDice();
         Wires.Tap tap = (from, to, frame) -> {
             Frame.Builder told = frame.toBuilder();
             for (PeerMessage.Builder message : told.getPeerBuilderList()) {
                 if (message.hasReport()) {
-                    int percent = 60 + 12 * frame.getFrom() / NODES + dice.between(-15, 15);
-                    message.getReportBuilder().getVitalsBuilder().setBusy(percent / 100f);
+                    int percent = percentByNode.applyAsInt(frame.getFrom()) + dice.between(-15, 15);
+                    message.getReportBuilder()
+                            .getVitalsBuilder()
+                            .setBusy(Math.min(percent, 100) / 100f)
+                            .setStalledMillis(
+                                    Math.max(0, percent - 100) * settings.getInt(Setting.REPORT_MILLIS) / 100);
                 }
             }
             return told.build();
         };
-        seconds(10);
         long transfers = counter("leader_transfers");
         cluster.wires.tap(tap);
-        seconds(60);
-
-        assertThat(counter("leader_transfers")).isEqualTo(transfers);
+        seconds(seconds);
         cluster.wires.untap(tap);
+        return counter("leader_transfers") - transfers;
     }
 
     @Test

@@ -125,7 +125,9 @@ class HotRowsTest extends Script {
         for (int second = 0; second < 12; second++) {
             before = second == 6 ? flood.getCount() : before;
             for (long i = 0, rate = 2 * peak.getCount() / 3; i < rate; i++) {
-                loops.add(on(client, () -> incrementOnce(client, flood, 0, List.of(A)).exceptionally(gaveUp -> null)));
+                loops.add(on(
+                        client,
+                        () -> incrementOnce(client, flood, 0, List.of(A)).exceptionally(gaveUp -> null)));
                 world.run(SECOND / rate);
             }
         }

@@ -41,7 +41,10 @@ public final class Driver {
         loop.countEngines(1);
         Runnable step = this::step;
         this.engine = new Engine(
-                cluster, options, ThreadLocalRandom.current().nextLong(), new Connections(loop, tls, this::post, () -> loop.starts.take(step)));
+                cluster,
+                options,
+                ThreadLocalRandom.current().nextLong(),
+                new Connections(loop, tls, this::post, () -> loop.starts.take(step)));
     }
 
     /** The addresses that the user gave. */

@@ -50,7 +50,8 @@ public final class Engine {
         this.oracle = new Oracle(timers, calls);
         this.busyNodes = new BusyNodes(timers, random, router::leaderOf, tally);
         this.renewals = new Renewals(timers, calls, busyNodes);
-        this.admission = new Admission(timers, tally, options.maxTransactions(), restraint::toHold, transport::mayStart);
+        this.admission =
+                new Admission(timers, tally, options.maxTransactions(), restraint::toHold, transport::mayStart);
         this.readAdmission = new Admission(timers, tally, READS_AT_ONCE, inProgress -> 0, () -> true);
     }
 

@@ -43,7 +43,8 @@ final class Renewals {
             if (timers.now() - entry.getValue() >= period) {
                 entry.setValue(timers.now());
                 Handle handle = entry.getKey().handle();
-                Request.Builder renewal = Engine.request(handle.primary(), handle.start()).setRenew(RENEW);
+                Request.Builder renewal =
+                        Engine.request(handle.primary(), handle.start()).setRenew(RENEW);
                 if (behind) {
                     calls.post(renewal, true);
                 } else {

@@ -32,6 +32,6 @@ final class Tally {
                 turns,
                 queuedMillis,
                 delayedMillis,
- allowanceMillis);
+                allowanceMillis);
     }
 }

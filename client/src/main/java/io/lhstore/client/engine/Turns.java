@@ -65,12 +65,11 @@ final class Turns {
         CompletableFuture<Long> all = CompletableFuture.completedFuture(0L);
         Runnable waited = engine.restraint.waiting();
         for (ByteString key : wanted) {
-            all = all.thenCompose(previous -> await(key, deadline))
-                    .thenApply(granted -> {
-                        engine.tally.turns++;
-                        held.put(key, granted.getGrant());
-                        return granted.getCode() == Response.Code.OK ? granted.getTimestamp() : 0;
-                    });
+            all = all.thenCompose(previous -> await(key, deadline)).thenApply(granted -> {
+                engine.tally.turns++;
+                held.put(key, granted.getGrant());
+                return granted.getCode() == Response.Code.OK ? granted.getTimestamp() : 0;
+            });
         }
         return all.whenComplete((start, failure) -> waited.run());
     }

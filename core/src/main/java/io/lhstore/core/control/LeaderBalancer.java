@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which replica leads each bucket. A node that is short of time gives leaders to those with headroom, and a slow one gives
- * up all. Nodes with time to spare get even shares, by the number of buckets and by the share of the hash space: the two
+ * up all. Idle nodes get even shares, by the number of buckets and by the share of the hash space: the two
  * differ because a bucket that has not split yet is twice as busy as one that has.
  *
  * <p>Every hand-over is a target in the table, behind the view barrier, so none costs a request a third forward.
@@ -101,7 +101,7 @@ final class LeaderBalancer {
     private @Nullable HandOver forHeadroom(NodeLoad giver) {
         if (!giver.headroom.isShort()
                 || giver.handingOver > giver.leaders * MOST_PENDING
-                || !anyNear(giver, host -> canHelp(host, 0))) {
+                || !anyNear(giver, host -> canHelp(host, giver, 0))) {
             return null;
         }
         List<HandOver> possible = new ArrayList<>();
@@ -109,7 +109,7 @@ final class LeaderBalancer {
             double share = Plan.share(placement);
             if (giver.leaderShare - share >= LEAST_SHARE * meanShare) {
                 plan.hosts(placement).stream()
-                        .filter(host -> canHelp(host, share))
+                        .filter(host -> canHelp(host, giver, share))
                         .forEach(taker -> possible.add(new HandOver(placement, taker)));
             }
         }
@@ -120,14 +120,16 @@ final class LeaderBalancer {
                 .orElse(null);
     }
 
-    private boolean canHelp(NodeLoad taker, double share) {
-        return isCalm(taker, share) && taker.leaderShare + share <= MOST_SHARE * meanShare;
+    private boolean canHelp(NodeLoad taker, NodeLoad giver, double share) {
+        return isWilling(taker)
+                && (taker.headroom.hasRoomFor(share) || taker.headroom.canRescue(giver.headroom, share))
+                && taker.leaderShare + share <= MOST_SHARE * meanShare;
     }
 
     /** Not of what a slow node has lent, which will soon go back or move for good. */
     private @Nullable HandOver forEvenness(NodeLoad giver) {
         if (anyNear(giver, host -> host.live && host.isSlow())
-                || !anyNear(giver, host -> isCalm(host, 0) && (over(giver) || under(host)))) {
+                || !anyNear(giver, host -> isIdle(host, 0) && (over(giver) || under(host)))) {
             return null;
         }
         HandOver best = null;
@@ -135,7 +137,7 @@ final class LeaderBalancer {
         for (Placement placement : movable(giver)) {
             for (NodeLoad taker : plan.hosts(placement)) {
                 double gain = gain(giver, taker, placement);
-                if (gain > bestGain && isCalm(taker, Plan.share(placement)) && (over(giver) || under(taker))) {
+                if (gain > bestGain && isIdle(taker, Plan.share(placement)) && (over(giver) || under(taker))) {
                     best = new HandOver(placement, taker);
                     bestGain = gain;
                 }
@@ -144,8 +146,12 @@ final class LeaderBalancer {
         return best;
     }
 
-    private static boolean isCalm(NodeLoad taker, double share) {
-        return taker.fit() && !taker.overloaded && !taker.settling && taker.headroom.hasRoomFor(share);
+    private static boolean isIdle(NodeLoad taker, double share) {
+        return isWilling(taker) && taker.headroom.staysIdleWith(share);
+    }
+
+    private static boolean isWilling(NodeLoad taker) {
+        return taker.fit() && !taker.overloaded && !taker.settling;
     }
 
     private boolean over(NodeLoad host) {

@@ -98,7 +98,7 @@ final class Roster {
         host.oldestView = report.getOldestView();
         host.settling = report.getVitals().getSettling();
         host.warming = report.getVitals().getWarming();
-        host.headroom.hear(report.getVitals().getBusy());
+        host.headroom.hear(report.getVitals(), settings.get(Setting.REPORT_MILLIS));
         host.diskTight = report.getVitals().getDiskTight();
         host.diskTrouble = diskTrouble(report);
         if (host.diskTrouble == Impairment.UNIMPAIRED) {

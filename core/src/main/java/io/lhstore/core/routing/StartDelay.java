@@ -80,9 +80,7 @@ final class StartDelay {
     }
 
     int millis() {
-        return millis == 0
-                ? 0
-                : (int) Math.clamp(millis + DAMPING * (standingMillis - target()), 0, LONGEST_MILLIS);
+        return millis == 0 ? 0 : (int) Math.clamp(millis + DAMPING * (standingMillis - target()), 0, LONGEST_MILLIS);
     }
 
     /** The shortest queue of the window. */
