@@ -17,6 +17,9 @@ interface Archive {
         throw new IllegalArgumentException("a backup's URL is s3://BUCKET/PATH or file:///PATH");
     }
 
+    /** One spelling for each place, which must exist. It leads through no symbolic link, since those may change. */
+    String url() throws IOException;
+
     /** Makes the place, if it is missing. */
     default void create() throws IOException {}
 

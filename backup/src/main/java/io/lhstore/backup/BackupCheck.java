@@ -2,37 +2,52 @@ package io.lhstore.backup;
 
 import io.lhstore.client.Gap;
 import io.lhstore.client.Gaps;
+import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.ErrandState;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Has a crew read a backup's files, and compares what they hold with what the manifest says. */
+/** Has a crew read the files of a chain of backups, and compares what they hold with what the manifests say. */
 final class BackupCheck {
     private BackupCheck() {}
 
     static void run(Archive archive, Crew crew, Errand job, Tally tally) throws IOException {
-        Contents contents = Contents.read(archive);
-        run(contents, contents.parts(), crew, job, tally);
-        contents.report(tally);
+        Chain chain = Chain.read(archive);
+        run(chain, List.of(Range.ALL), crew, job, tally);
+        tally.update(state -> state.setLinks(chain.links().size())
+                .addAllGaps(chain.newest().gaps()));
+    }
+
+    /** Reads the files that have keys for those ranges. */
+    static void run(Chain chain, List<Range> ranges, Crew crew, Errand job, Tally tally) throws IOException {
+        tally.update(state -> state.setTimestamp(chain.newest().timestamp()).setChecking(true));
+        List<Dispatcher.Part> errands = new ArrayList<>();
+        for (Chain.Link link : chain.links()) {
+            for (Contents.Part part : link.contents().partsIn(ranges)) {
+                errands.add(new Dispatcher.Part(part.range().first(), () -> Errand.newBuilder()
+                        .setUrl(link.url())
+                        .setRead(link.contents().reading(part))));
+            }
+        }
+        Iterator<Dispatcher.Result> results =
+                new Dispatcher(crew, job, tally, errands).run(_ -> {}).iterator();
+        for (Chain.Link link : chain.links()) {
+            compare(link, link.contents().partsIn(ranges), results);
+        }
     }
 
     /** Before format 3 only the whole backup has a count of keys, so a check of some parts can't compare any. */
-    static void run(Contents contents, List<Contents.Part> parts, Crew crew, Errand job, Tally tally)
-            throws IOException {
-        tally.update(state -> state.setTimestamp(contents.timestamp()).setChecking(true));
-        List<Dispatcher.Part> errands = parts.stream()
-                .map(part -> new Dispatcher.Part(
-                        part.range().first(), () -> Errand.newBuilder().setRead(contents.reading(part))))
-                .toList();
-        List<Dispatcher.Result> results = new Dispatcher(crew, job, tally, errands).run(_ -> {});
+    private static void compare(Chain.Link link, List<Contents.Part> parts, Iterator<Dispatcher.Result> results) {
+        Contents contents = link.contents();
         long keys = 0;
         Gaps gaps = new Gaps();
-        for (int i = 0; i < parts.size(); i++) {
-            Contents.Part part = parts.get(i);
-            ErrandState found = results.get(i).state();
+        for (Contents.Part part : parts) {
+            ErrandState found = results.next().state();
             if (part.keys() >= 0) {
                 requireCount(part.file() + " has", found.getKeys(), part.keys());
             }
@@ -40,10 +55,11 @@ final class BackupCheck {
             found.getGapsList().forEach(gap -> gaps.add(Gap.decode(gap)));
         }
         if (parts.size() == contents.parts().size()) {
-            requireCount("its files have", keys, contents.keys());
+            requireCount("the files of " + link.url() + " have", keys, contents.keys());
             if (!Set.copyOf(gaps.list())
                     .equals(contents.gaps().stream().map(Gap::decode).collect(Collectors.toSet()))) {
-                throw new DamagedBackupException("its files and its manifest differ in what was left out");
+                throw new DamagedBackupException(
+                        "the files of " + link.url() + " and its manifest differ in what was left out");
             }
         }
     }

@@ -1,5 +1,9 @@
 package io.lhstore.backup;
 
+import org.jspecify.annotations.Nullable;
+import io.lhstore.client.Scan;
+import io.lhstore.client.SnapshotTooOldException;
+import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.client.Gap;
 import io.lhstore.client.Gaps;
 import io.lhstore.client.RefusedException;
@@ -30,18 +34,16 @@ import java.util.stream.IntStream;
 
 /** Directs a backup. All that it knows is in the archive, so any node can take over, also after the command's death. */
 final class BackupJob {
-    /** How long an interrupted backup can be resumed. Meanwhile nothing is cleaned up. */
-    private static final Duration HOLD = Duration.ofMinutes(30);
-
-    private static final long RENEWAL_NANOS = Duration.ofMinutes(1).toNanos();
+    private static final int CHAINS_FEATURE_LEVEL = 3;
 
     private final Store store;
     private final Archive archive;
     private final Crew crew;
     private final Errand job;
     private final Tally tally;
-    private boolean held;
-    private long renewedAt;
+
+    /** What an incremental backup follows. */
+    private @Nullable Chain earlier;
 
     BackupJob(Store store, Archive archive, Crew crew, Errand job, Tally tally) {
         this.store = store;
@@ -53,27 +55,22 @@ final class BackupJob {
 
     void run() throws IOException {
         Layout layout = store.admin().copying().layout();
-        ClusterJob restore = Restorations.running(layout.jobs());
-        if (restore != null
-                && Restorations.isWhole(restore.getRestore())
-                && restore.getRestore().getPhase() != RestorePlan.Phase.OPENING) {
+        if (isBeingRestored(layout.jobs()) && isStillBeingRestored()) {
             throw new IllegalArgumentException(
                     "nothing was backed up, since the cluster has an unfinished restore: see `lhstore status`");
+        }
+        if (!job.getBackup().getSince().isEmpty()) {
+            earlier = Chain.read(Archive.at(job.getBackup().getSince()));
+            earlier.requireToFollow(layout.parameters().getCluster(), RecoveryPlans.id(layout.recovery()));
         }
         archive.create();
         Set<String> files = archive.list();
         long asked = job.getBackup().getTimestamp();
         if (files.stream().allMatch(name -> name.startsWith(Plan.FILE) && name.endsWith(Durable.PARTIAL))) {
             try (Snapshot snapshot = asked == 0 ? store.snapshot() : store.snapshotAt(asked)) {
-                Plan plan = new Plan(
-                        job.getId(),
-                        layout.parameters().getCluster(),
-                        RecoveryPlans.id(layout.recovery()),
-                        snapshot.timestamp(),
-                        layout.buckets(),
-                        observers(store.admin().copying().layout()));
+                Plan plan = plan(layout, snapshot);
                 if (archive.claim(Plan.FILE, Contents.JSON.writeValueAsBytes(plan))) {
-                    finish(plan, copy(plan, snapshot, files));
+                    copy(plan, snapshot, files);
                     return;
                 }
             }
@@ -91,10 +88,14 @@ final class BackupJob {
             throw notEmpty("a backup was begun there; if that was interrupted, --resume finishes it");
         } else if (asked != 0 && asked != plan.timestamp()) {
             throw notEmpty("a backup of another timestamp was begun there");
+        } else if (!isSameKind(plan)) {
+            throw notEmpty(
+                    plan.parent() == null
+                            ? "a full backup was begun there"
+                            : "a backup --since " + plan.parent().url(archive.url()) + " was begun there");
         } else if (files.contains(Contents.SUMS)) {
             // This job's earlier director got that far, and may have left its hold.
-            held = true;
-            finish(plan, Contents.read(archive));
+            finish(new BackupHolds(store.admin().holds(), plan), Contents.read(archive));
             return;
         }
         if (plan.generation() != RecoveryPlans.id(layout.recovery())) {
@@ -102,31 +103,79 @@ final class BackupJob {
             throw notEmpty("a backup was begun there before a recovery, and is too old to finish");
         }
         try (Snapshot snapshot = store.snapshotAt(plan.timestamp())) {
-            finish(plan, copy(plan, snapshot, files));
+            copy(plan, snapshot, files);
         }
+    }
+
+    private static boolean isBeingRestored(List<ClusterJob> jobs) {
+        ClusterJob restore = Restorations.running(jobs);
+        return restore != null
+                && Restorations.isWhole(restore.getRestore())
+                && restore.getRestore().getPhase() != RestorePlan.Phase.OPENING;
+    }
+
+    /** A node's table shows the end of a restore a moment after its command has heard of it. */
+    private boolean isStillBeingRestored() {
+        try {
+            return isBeingRestored(store.admin().restores().newest().stream().toList());
+        } catch (RefusedException e) {
+            return true;
+        }
+    }
+
+    private Plan plan(Layout layout, Snapshot snapshot) throws IOException {
+        if (earlier != null) {
+            requireChanges(earlier, snapshot);
+        }
+        return new Plan(
+                job.getId(),
+                layout.parameters().getCluster(),
+                RecoveryPlans.id(layout.recovery()),
+                snapshot.timestamp(),
+                layout.buckets(),
+                observers(store.admin().copying().layout()),
+                earlier == null ? null : Parent.of(earlier.links().getFirst(), archive));
+    }
+
+    /** Each bucket answers for its own history. Asking one first leaves the place empty if the chain has ended. */
+    private void requireChanges(Chain chain, Snapshot snapshot) {
+        long since = chain.newest().timestamp();
+        if (since > snapshot.timestamp()) {
+            throw chain.cannotFollow("is of a later snapshot than this one");
+        }
+        Scan first = Scan.all().positions(0, 0);
+        // If it is the snapshot that is too old, this says so.
+        store.admin().copying().pages(snapshot.timestamp(), first).next();
+        try {
+            store.admin().copying().changes(since, snapshot.timestamp(), first, true).next();
+        } catch (SnapshotTooOldException e) {
+            throw chain.cannotFollow("is from before the changes that the cluster knows (its hold has ended, another"
+                    + " backup has followed it, or a restore came since)");
+        }
+    }
+
+    private boolean isSameKind(Plan plan) {
+        Parent parent = plan.parent();
+        return earlier == null ? parent == null : parent != null && parent.is(earlier.newest());
     }
 
     private IllegalArgumentException notEmpty(String reason) {
         return new IllegalArgumentException(archive + " is not empty: " + reason);
     }
 
-    /** Returns what the place holds in the end, which is another director's work if that one finished first. */
-    private Contents copy(Plan plan, Snapshot snapshot, Set<String> files) throws IOException {
+    private void copy(Plan plan, Snapshot snapshot, Set<String> files) throws IOException {
         tally.update(state -> state.setTimestamp(plan.timestamp()));
-        Map<Range, List<String>> earlier = files.stream()
+        Map<Range, List<String>> attempts = files.stream()
                 .filter(name -> PartFile.backup(name).equals(OptionalLong.of(plan.job())))
                 .collect(Collectors.groupingBy(PartFile::range));
         List<Dispatcher.Part> parts = IntStream.range(0, plan.buckets())
                 .mapToObj(bucket -> Range.of(bucket, Lh.bucketLevel(bucket, plan.buckets())))
                 .map(range -> new Dispatcher.Part(
-                        range.first(), () -> errand(range, plan, earlier.getOrDefault(range, List.of()))))
+                        range.first(), () -> errand(range, plan, attempts.getOrDefault(range, List.of()))))
                 .toList();
-        hold(snapshot);
-        List<Dispatcher.Result> results = new Dispatcher(crew, job, tally, parts).run(_ -> {
-            if (held && System.nanoTime() - renewedAt > RENEWAL_NANOS) {
-                hold(snapshot);
-            }
-        });
+        BackupHolds holds = new BackupHolds(store.admin().holds(), plan);
+        holds.take(snapshot);
+        List<Dispatcher.Result> results = new Dispatcher(crew, job, tally, parts).run(_ -> holds.renewIfDue(snapshot));
 
         Set<String> present = archive.list();
         // Some servers ignore a claim's condition. Of two backups that both write and then look, one sees the other.
@@ -144,18 +193,34 @@ final class BackupJob {
             written.add(new Contents.Part(part.getFile(), part.getSha256(), part.getKeys()));
             part.getGapsList().forEach(gap -> gaps.add(Gap.decode(gap)));
         }
-        return Contents.of(plan, gaps.list().stream().map(Gap::encoded).toList(), written)
-                .seal(archive);
+        Layout layout = store.admin().copying().layout();
+        if (earlier != null) {
+            earlier.requireToFollow(plan.cluster(), RecoveryPlans.id(layout.recovery()));
+        }
+        if (gaps.list().isEmpty() && !endsChain() && layout.featureLevel() >= CHAINS_FEATURE_LEVEL) {
+            try {
+                holds.openChain(Duration.ofMillis(job.getBackup().getChainMillis()));
+            } catch (RefusedException | UnavailableException e) {
+                tally.update(state -> state.addWarnings("no hold keeps this backup open to --since: " + e.getMessage()));
+            }
+        }
+        Contents own = Contents.of(plan, gaps.list().stream().map(Gap::encoded).toList(), written);
+        finish(holds, own.seal(archive));
     }
 
-    private void finish(Plan plan, Contents contents) {
-        try {
-            if (held) {
-                store.admin().holds().release(holdName(plan.timestamp()));
-            }
-        } catch (RefusedException | UnavailableException e) {
-            // The backup is done, and the hold runs out.
-        }
+    private boolean endsChain() {
+        return job.getBackup().getChainMillis() == 0;
+    }
+
+    /** @param contents what the place holds in the end, which is another director's work if that one finished first */
+    private void finish(BackupHolds holds, Contents contents) {
+        holds.finish(endsChain())
+                .ifPresent(chain -> tally.update(state -> state.setChain(NamedHold.newBuilder()
+                        .setName(chain.name())
+                        .setTimestamp(chain.timestamp())
+                        .setUntilMillis(chain.until().toEpochMilli()))));
+        int links = earlier == null ? 1 : earlier.links().size() + 1;
+        tally.update(state -> state.setLinks(links));
         if (!contents.gaps().isEmpty() && !job.getSkipUnavailable()) {
             throw new IllegalArgumentException(
                     "the backup in " + archive + " is partial: another command finished it with --skip-unavailable");
@@ -175,7 +240,7 @@ final class BackupJob {
     }
 
     private static Errand.Builder errand(Range range, Plan plan, List<String> earlier) {
-        PartLabel label = PartFile.label(plan.cluster(), plan.job(), plan.timestamp(), range);
+        PartLabel label = PartFile.label(plan.cluster(), plan.job(), plan.since(), plan.timestamp(), range);
         return Errand.newBuilder()
                 .setSave(Errand.Save.newBuilder()
                         .setFile(
@@ -186,23 +251,5 @@ final class BackupJob {
                         .setObserved(!plan.observers().isEmpty())
                         .setFirst(range.first())
                         .setLast(range.last()));
-    }
-
-    /**
-     * With a client's certificate, in a cluster that is being upgraded, or with no control group, the open snapshot must
-     * do. The backup is as good, and only can't outlive its director.
-     */
-    private void hold(Snapshot snapshot) {
-        try {
-            store.admin().holds().create(holdName(snapshot.timestamp()), snapshot, HOLD);
-            held = true;
-            renewedAt = System.nanoTime();
-        } catch (RefusedException | UnavailableException e) {
-            // As above.
-        }
-    }
-
-    private static String holdName(long timestamp) {
-        return "backup-" + timestamp;
     }
 }

@@ -1,5 +1,8 @@
 package io.lhstore.backup;
 
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -32,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cluster 0 if the backup does not say, as in format 1
  * @param backup its random id; 0 before format 3
+ * @param generation as in {@link Plan}
+ * @param parent null for a full backup
+ * @param keys in its own files, deletions among them
  * @param gaps what it left out; it is whole only if there is none
  * @param parts in the order of their names; from format 2 on, their ranges follow one another and cover all positions
  */
@@ -39,6 +45,8 @@ record Contents(
         int format,
         long cluster,
         long backup,
+        long generation,
+ @Nullable Parent parent,
         long timestamp,
         long keys,
         List<KeyGap> gaps,
@@ -70,6 +78,8 @@ record Contents(
                 FORMAT,
                 plan.cluster(),
                 plan.job(),
+plan.generation(),
+plan.parent(),
                 plan.timestamp(),
                 parts.stream().mapToLong(Part::keys).sum(),
                 gaps,
@@ -129,9 +139,6 @@ record Contents(
             if (format < 1 || format > FORMAT) {
                 throw new IllegalArgumentException(archive + " has backup format " + manifest.path("format")
                         + ", and this version reads up to " + FORMAT);
-            } else if (manifest.hasNonNull("parent")) {
-                throw new IllegalArgumentException(
-                        archive + " holds only the changes since another backup, which this version can't read");
             }
             List<KeyGap> gaps = new ArrayList<>();
             manifest.path("leftOut")
@@ -150,6 +157,8 @@ record Contents(
                             ? Plan.read(archive).cluster()
                             : hex(manifest, "cluster"),
                     hex(manifest, "backup"),
+hex(manifest, "generation"),
+manifest.hasNonNull("parent") ? parent(archive, manifest.get("parent")) : null,
                     manifest.path("timestamp").asLong(),
                     manifest.path("keys").asLong(),
                     gaps,
@@ -158,6 +167,13 @@ record Contents(
         } catch (JsonProcessingException e) {
             throw new DamagedBackupException(archive, MANIFEST, "is not a manifest");
         }
+    }
+
+    private static Parent parent(Archive archive, JsonNode parent) throws JsonProcessingException {
+        if (!Stream.of("place", "backup", "timestamp", "checksum").allMatch(parent::hasNonNull)) {
+            throw new DamagedBackupException(archive, MANIFEST, "does not say which backup it follows");
+        }
+        return JSON.treeToValue(parent, Parent.class);
     }
 
     private static long hex(JsonNode node, String field) {
@@ -191,7 +207,24 @@ record Contents(
     /** The order to read that part, with all that the reader is to compare it with. */
     Errand.Read.Builder reading(Part part) {
         Errand.Read.Builder read = Errand.Read.newBuilder().setFile(part.file).setSha256(part.sha256);
-        return format < 3 ? read : read.setLabel(PartFile.label(cluster, backup, timestamp, part.range()));
+        long since = parent == null ? 0 : parent.timestamp();
+        return format < 3 ? read : read.setLabel(PartFile.label(cluster, backup, since, timestamp, part.range()));
+    }
+
+    /** Those that may have keys for the ranges, in their order. */
+    List<Part> partsIn(List<Range> ranges) {
+        if (format == 1) {
+            return parts;
+        }
+        BitSet overlapping = new BitSet();
+        ranges.forEach(range -> overlapping.set(indexAt(range.first()), indexAt(range.last()) + 1));
+        return overlapping.stream().mapToObj(parts::get).toList();
+    }
+
+    /** A file's name starts with its first position and a dash, which sorts before a dot. */
+    private int indexAt(long position) {
+        Part probe = new Part(HEX.toHexDigits(position) + ".", "", 0);
+        return -Collections.binarySearch(parts, probe, Comparator.comparing(Part::file)) - 2;
     }
 
     /**
@@ -221,9 +254,13 @@ record Contents(
                 .put("format", format)
                 .put("cluster", HEX.toHexDigits(cluster))
                 .put("backup", HEX.toHexDigits(backup))
+                .put("generation", HEX.toHexDigits(generation))
                 .put("timestamp", timestamp)
                 .put("keys", keys)
                 .put("parts", parts.size());
+        if (parent != null) {
+            manifest.putPOJO("parent", parent);
+        }
         manifest.putPOJO("observers", observers);
         ArrayNode leftOut = manifest.putArray("leftOut");
         gaps.forEach(gap -> leftOut.addObject()
@@ -243,7 +280,12 @@ record Contents(
     /** Tells this backup from any other, for people too. */
     String identity() {
         return "%d keys as of timestamp %d, checksum %.16s"
-                .formatted(keys, timestamp, sha256(lines(parts).getBytes(ISO_8859_1)));
+                .formatted(keys, timestamp, checksum());
+    }
+
+    /** The SHA-256 of its parts' lines in SHA256SUMS. */
+    String checksum() {
+        return sha256(lines(parts).getBytes(ISO_8859_1));
     }
 
     /** As {@code sha256sum} prints them. */

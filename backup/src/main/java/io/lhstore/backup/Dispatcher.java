@@ -41,7 +41,7 @@ final class Dispatcher {
     private static final int FRUITLESS_ROUNDS = 5;
     private static final int BEAT_SECONDS = 2;
 
-    /** Each attempt asks for an errand of its own. */
+    /** Each attempt asks for an errand of its own. Without a URL, it gets the job's. */
     record Part(long position, Supplier<Errand.Builder> errand) {}
 
     /** The file that an attempt wrote or read, and how that ended. */
@@ -142,11 +142,10 @@ final class Dispatcher {
         for (Integer part = first != null ? first : take(worker, true); part != null; part = take(worker, true)) {
             Attempt attempt = new Attempt();
             try {
-                Errand errand = parts.get(part)
-                        .errand()
-                        .get()
-                        .setId(ThreadLocalRandom.current().nextLong())
+                Errand errand = Errand.newBuilder()
                         .setUrl(job.getUrl())
+                        .mergeFrom(parts.get(part).errand().get().build())
+                        .setId(ThreadLocalRandom.current().nextLong())
                         .setSkipUnavailable(job.getSkipUnavailable())
                         // Two tries share the timeout. What may be skipped gets only one.
                         .setTimeoutMillis(

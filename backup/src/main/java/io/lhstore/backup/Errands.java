@@ -30,11 +30,15 @@ final class Errands {
                 new PartSaver(store, archive, errand, tally).save();
             }
             case READ -> {
-                requirePart(errand.getRead().getFile());
-                if (errand.getRead().getLoadCount() > 0) {
-                    new PartLoader(store, errand.getRead(), tally).load(archive);
+                Errand.Read read = errand.getRead();
+                if (read.getLoadCount() == 0) {
+                    requirePart(read.getFile());
+                    PartReader.check(archive, read, tally);
+                } else if (read.getLinksCount() == 0) {
+                    throw new IllegalArgumentException("a restore needs feature level 3: finish upgrading the nodes");
                 } else {
-                    PartReader.check(archive, errand.getRead(), tally);
+                    read.getLinksList().forEach(link -> link.getFilesList().forEach(file -> requirePart(file.getFile())));
+                    new PartLoader(store, read, tally).load();
                 }
             }
             case KIND_NOT_SET -> throw new IllegalArgumentException("this node does not know that errand");

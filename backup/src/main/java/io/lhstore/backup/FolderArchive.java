@@ -23,6 +23,11 @@ record FolderArchive(Path folder) implements Archive {
     private static final int GROUP_MAY_ALL = 0b111_000;
 
     @Override
+    public String url() throws IOException {
+        return "file://" + folder.toRealPath();
+    }
+
+    @Override
     public void create() throws IOException {
         create(folder);
     }

@@ -32,7 +32,7 @@ final class PartFile {
     /** The CRC-32C of every byte before its own four. It shows damage to a file whose SHA-256 was never recorded. */
     static final int CRC = 3;
 
-    static final int BUFFER_BYTES = 256 << 10;
+    private static final int BUFFER_BYTES = 256 << 10;
 
     private static final String STEM = "\\p{XDigit}{16}-\\p{XDigit}{16}\\.\\d+";
     static final String ANY_NAME = "part-\\d+\\.jsonl\\.gz|" + STEM + "\\.\\p{XDigit}+\\.keys";
@@ -52,11 +52,11 @@ final class PartFile {
         }
     }
 
-    static PartLabel label(long cluster, long backup, long timestamp, Range range) {
+    static PartLabel label(long cluster, long backup, long since, long timestamp, Range range) {
         return PartLabel.newBuilder()
                 .setCluster(cluster)
                 .setBackup(backup)
-                .setTimestamp(timestamp)
+                .setSince(since).setTimestamp(timestamp)
                 .setFirst(range.first())
                 .setLast(range.last())
                 .build();

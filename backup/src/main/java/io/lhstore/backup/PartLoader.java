@@ -18,8 +18,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
-/** Loads one file of a backup into closed buckets. Values pass as they are stored, without being unpacked. */
-final class PartLoader implements PartReader.Sink {
+/** Loads one part of a chain of backups into closed buckets. Values pass as they are stored, without being unpacked. */
+final class PartLoader {
     private static final int PAGE_BYTES = 512 << 10;
     private static final int PAGE_KEYS = 4096;
 
@@ -46,9 +46,14 @@ final class PartLoader implements PartReader.Sink {
         read.getLoadList().forEach(range -> wanted.add(new Range(range.getFirst(), range.getLast())));
     }
 
-    void load(Archive archive) throws IOException {
-        try {
-            PartReader.readVerified(archive, read, tally, this);
+    void load() throws IOException {
+        try (MergedLinks entries = new MergedLinks(read.getLinksList(), Archive::at, tally, this::notice)) {
+            for (Response.Entry entry; (entry = entries.next()) != null; ) {
+                if (isWanted(entry.getKey())) {
+                    pageKeys++;
+                    add(entry);
+                }
+            }
             endPage(0);
         } catch (DamagedBackupException | RefusedException e) {
             // The file has changed since it was checked, so the backup must be checked again.
@@ -59,16 +64,7 @@ final class PartLoader implements PartReader.Sink {
         }
     }
 
-    @Override
-    public void entry(Response.Entry entry) {
-        if (isWanted(entry.getKey())) {
-            pageKeys++;
-            add(entry);
-        }
-    }
-
-    @Override
-    public void notice(ByteString notice) {
+    private void notice(ByteString notice) {
         if (isWanted(notice)) {
             add(Response.Entry.newBuilder().setKey(notice).build());
         }
@@ -88,7 +84,7 @@ final class PartLoader implements PartReader.Sink {
     }
 
     private void endPage(int leftUnderWay) {
-        // Notices come last, in no order, and one may be both in a bucket's memory and in its ledger.
+        // Notices come at the end of each file, in no order, and one may be both in a bucket's memory and in its ledger.
         List<Response.Entry> entries = pageKeys == page.size()
                 ? page
                 : page.stream()

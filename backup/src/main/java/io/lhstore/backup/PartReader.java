@@ -12,142 +12,160 @@ import com.google.protobuf.WireFormat;
 import io.lhstore.client.driver.ValueCodec;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.wire.Errand;
-import io.lhstore.protocol.wire.ErrandState;
 import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.PartLabel;
 import io.lhstore.protocol.wire.Response;
+import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one file of keys in any format, and refuses it unless it is what the order names and what its writer wrote. */
-final class PartReader {
-    /** Takes the entries in key order, with values as nodes store them, and then the pending notifications. */
-    interface Sink {
-        void entry(Response.Entry entry);
-
-        default void notice(ByteString notice) {}
-    }
-
+/**
+ * Reads one file of keys in any format, and refuses it unless it is what the order names and what its writer wrote. A
+ * file of another backup or range is refused before its first key.
+ */
+final class PartReader implements Closeable {
     /** The CRC-32C of any bytes that end with their own, lowest byte first. */
     private static final long CRC_RESIDUE = 0x48674bc7;
 
+    private static final int BUFFER_BYTES = 64 << 10;
+    private static final int KEYS_PER_REPORT = 256;
     private static final ExtensionRegistryLite NONE = ExtensionRegistryLite.getEmptyRegistry();
 
+    private final Archive archive;
     private final Errand.Read read;
-    private final Sink sink;
-    private final ErrandState.Builder found = ErrandState.newBuilder();
+    private final InputStream file;
+    private final Consumer<ByteString> notices;
+    private final List<KeyGap> gaps = new ArrayList<>();
+    private final CRC32C crc = new CRC32C();
+    private @Nullable CodedInputStream fields;
+    private @Nullable MappingIterator<Map<String, String>> lines;
     private long keys;
-    private long bytes;
+    private long keysWritten = -1;
 
-    private PartReader(Errand.Read read, Sink sink) {
+    private PartReader(Archive archive, Errand.Read read, InputStream file, Consumer<ByteString> notices) {
+        this.archive = archive;
         this.read = read;
-        this.sink = sink;
+        this.file = file;
+        this.notices = notices;
     }
 
     /**
-     * A file of another backup or range is refused before its first key, and other damage only at the end.
+     * It gives nothing from damaged bytes, so the caller may act at once. The price is a second reading of the file.
      *
-     * @return the file's name, checksum, keys, bytes and gaps
+     * @param notices gets the pending notifications, after the last entry
      */
-    static ErrandState read(Archive archive, Errand.Read read, Sink sink) throws IOException {
-        return new PartReader(read, sink).readFrom(archive, archive.read(read.getFile()));
+    static PartReader verified(Archive archive, Errand.Read read, Tally tally, Consumer<ByteString> notices)
+            throws IOException {
+        return new PartReader(
+                archive, read, new VerifiedStream(archive, read.getFile(), read.getSha256(), tally), notices);
     }
 
-    /** The sink gets nothing from damaged bytes, so it may act at once. The price is a second reading of the file. */
-    static void readVerified(Archive archive, Errand.Read read, Tally tally, Sink sink) throws IOException {
-        new PartReader(read, sink)
-                .readFrom(archive, new VerifiedStream(archive, read.getFile(), read.getSha256(), tally));
-    }
-
-    /** Reads it for nothing but the errand's result. */
+    /** Reads it for nothing but the errand's result: the file's name, checksum, keys, bytes and gaps. */
     static void check(Archive archive, Errand.Read read, Tally tally) throws IOException {
-        ErrandState found = read(archive, read, entry -> tally.add(1, PartFile.bytesOf(entry)));
-        tally.update(state -> state.mergeFrom(found));
-    }
-
-    private ErrandState readFrom(Archive archive, InputStream file) throws IOException {
         MessageDigest digest = Contents.digest("SHA-256");
-        String flaw;
-        try (InputStream in = new DigestInputStream(file, digest)) {
+        try (PartReader reader = new PartReader(
+                archive, read, new DigestInputStream(archive.read(read.getFile()), digest), _ -> {})) {
+            DamagedBackupException flaw = null;
             try {
-                flaw = PartFile.isFormat1(read.getFile()) ? readLines(in) : readFields(in);
-            } catch (InvalidProtocolBufferException | JsonProcessingException | ZipException | EOFException e) {
-                flaw = "is cut short or garbled";
+                reader.count(tally);
+            } catch (DamagedBackupException e) {
+                flaw = e;
             }
-            in.transferTo(OutputStream.nullOutputStream());
+            reader.file.transferTo(OutputStream.nullOutputStream());
+            String sum = HexFormat.of().formatHex(digest.digest());
+            if (!read.getSha256().isEmpty() && !sum.equalsIgnoreCase(read.getSha256())) {
+                throw reader.damaged("does not match " + Contents.SUMS);
+            } else if (flaw != null) {
+                throw flaw;
+            }
+            tally.update(state -> state.setFile(read.getFile()).setSha256(sum).addAllGaps(reader.gaps));
         }
-        String sum = HexFormat.of().formatHex(digest.digest());
-        if (!read.getSha256().isEmpty() && !sum.equalsIgnoreCase(read.getSha256())) {
-            flaw = "does not match " + Contents.SUMS;
-        }
-        if (flaw != null) {
-            throw new DamagedBackupException(archive, read.getFile(), flaw);
-        }
-        return found.setFile(read.getFile())
-                .setSha256(sum)
-                .setKeys(keys)
-                .setBytes(bytes)
-                .build();
     }
 
-    /** Returns what is wrong with the file. */
-    private @Nullable String readFields(InputStream file) throws IOException {
-        CRC32C crc = new CRC32C();
-        CodedInputStream in = CodedInputStream.newInstance(new CheckedInputStream(file, crc), PartFile.BUFFER_BYTES);
-        if (read.hasLabel()
-                && (WireFormat.getTagFieldNumber(in.readTag()) != PartFile.LABEL
-                        || !in.readMessage(PartLabel.parser(), NONE).equals(read.getLabel()))) {
-            return "is empty, or of another backup or hash range";
+    private void count(Tally tally) throws IOException {
+        long bytes = 0;
+        for (Response.Entry entry; (entry = next()) != null; ) {
+            bytes += PartFile.bytesOf(entry);
+            if (keys % KEYS_PER_REPORT == 0) {
+                tally.add(KEYS_PER_REPORT, bytes);
+                bytes = 0;
+            }
         }
-        long written = -1;
-        for (int tag; (tag = in.readTag()) != 0; in.resetSizeCounter()) {
+        tally.add(keys % KEYS_PER_REPORT, bytes);
+    }
+
+    /** The entries are in key order, with values as nodes store them. Null at the end. */
+    Response.@Nullable Entry next() throws IOException {
+        try {
+            Response.Entry entry = PartFile.isFormat1(read.getFile()) ? nextLine() : nextField();
+            keys += entry == null ? 0 : 1;
+            return entry;
+        } catch (InvalidProtocolBufferException | JsonProcessingException | ZipException | EOFException e) {
+            throw damaged("is cut short or garbled");
+        }
+    }
+
+    private Response.@Nullable Entry nextField() throws IOException {
+        CodedInputStream in = fields;
+        if (in == null) {
+            in = CodedInputStream.newInstance(new CheckedInputStream(file, crc), BUFFER_BYTES);
+            fields = in;
+            if (read.hasLabel()
+                    && (WireFormat.getTagFieldNumber(in.readTag()) != PartFile.LABEL
+                            || !in.readMessage(PartLabel.parser(), NONE).equals(read.getLabel()))) {
+                throw damaged("is empty, or of another backup or hash range");
+            }
+        }
+        for (int tag; (tag = in.readTag()) != 0; ) {
+            in.resetSizeCounter();
             switch (WireFormat.getTagFieldNumber(tag)) {
-                case PartFile.ENTRY -> take(in.readMessage(Response.Entry.parser(), NONE));
-                case PartFile.NOTICE -> sink.notice(in.readBytes());
-                case PartFile.GAP -> found.addGaps(in.readMessage(KeyGap.parser(), NONE));
-                case PartFile.COUNT -> written = in.readUInt64();
-                case PartFile.CRC -> in.skipField(tag);
-                default -> {
-                    return "has a field that this version does not know";
+                case PartFile.ENTRY -> {
+                    return in.readMessage(Response.Entry.parser(), NONE);
                 }
+                case PartFile.NOTICE -> notices.accept(in.readBytes());
+                case PartFile.GAP -> gaps.add(in.readMessage(KeyGap.parser(), NONE));
+                case PartFile.COUNT -> keysWritten = in.readUInt64();
+                case PartFile.CRC -> in.skipField(tag);
+                default -> throw damaged("has a field that this version does not know");
             }
         }
-        return read.hasLabel() && (written != keys || crc.getValue() != CRC_RESIDUE)
-                ? "is not as it was written"
-                : null;
-    }
-
-    private @Nullable String readLines(InputStream file) throws IOException {
-        try (MappingIterator<Map<String, String>> lines = Contents.JSON
-                .readerForMapOf(String.class)
-                .readValues(new GZIPInputStream(file, PartFile.BUFFER_BYTES))) {
-            while (lines.hasNextValue()) {
-                Map<String, String> line = lines.nextValue();
-                Response.Entry entry;
-                try {
-                    entry = Response.Entry.newBuilder()
-                            .setKey(Keys.encode(field(line, "row"), field(line, "column")))
-                            .setValue(ValueCodec.pack(ByteString.copyFrom(field(line, "value"))))
-                            .build();
-                } catch (IllegalArgumentException e) {
-                    return "has a line that is not a key";
-                }
-                take(entry);
-            }
+        if (read.hasLabel() && (keysWritten != keys || crc.getValue() != CRC_RESIDUE)) {
+            throw damaged("is not as it was written");
         }
         return null;
+    }
+
+    private Response.@Nullable Entry nextLine() throws IOException {
+        if (lines == null) {
+            lines = Contents.JSON.readerForMapOf(String.class).readValues(new GZIPInputStream(file, BUFFER_BYTES));
+        }
+        if (!lines.hasNextValue()) {
+            return null;
+        }
+        Map<String, String> line = lines.nextValue();
+        try {
+            return Response.Entry.newBuilder()
+                    .setKey(Keys.encode(field(line, "row"), field(line, "column")))
+                    .setValue(ValueCodec.pack(ByteString.copyFrom(field(line, "value"))))
+                    .build();
+        } catch (IllegalArgumentException e) {
+            throw damaged("has a line that is not a key");
+        }
     }
 
     private static byte[] field(Map<String, String> line, String name) {
@@ -155,9 +173,12 @@ final class PartReader {
         return text != null ? text.getBytes(UTF_8) : Base64.getDecoder().decode(line.getOrDefault(name + "Base64", ""));
     }
 
-    private void take(Response.Entry entry) {
-        keys++;
-        bytes += PartFile.bytesOf(entry);
-        sink.entry(entry);
+    private DamagedBackupException damaged(String flaw) {
+        return new DamagedBackupException(archive, read.getFile(), flaw);
+    }
+
+    @Override
+    public void close() throws IOException {
+        file.close();
     }
 }

@@ -1,5 +1,6 @@
 package io.lhstore.backup;
 
+import io.lhstore.client.admin.Copying;
 import io.lhstore.client.Gap;
 import io.lhstore.client.Gaps;
 import io.lhstore.client.Observers;
@@ -21,7 +22,7 @@ import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 
-/** Copies one hash range from the cluster to a file. Values pass as they are stored, without being unpacked. */
+/** Copies one hash range, or its changes, to a file. Values pass as they are stored, without being unpacked. */
 final class PartSaver {
     private final Store store;
     private final Archive archive;
@@ -66,15 +67,18 @@ final class PartSaver {
     private void write() throws IOException {
         Gaps gaps = new Gaps();
         Scan scan = Scan.all().positions(save.getFirst(), save.getLast());
-        Pager pages =
-                store.admin().copying().pages(save.getTimestamp(), skipUnavailable ? scan.skipUnavailable(gaps) : scan);
+        long since = save.getLabel().getSince();
+        Copying copying = store.admin().copying();
+        Pager pages = since != 0
+                ? copying.changes(since, save.getTimestamp(), scan, false)
+                : copying.pages(save.getTimestamp(), skipUnavailable ? scan.skipUnavailable(gaps) : scan);
         MessageDigest digest = Contents.digest("SHA-256");
         archive.write(save.getFile(), out -> {
             PartFile file = new PartFile(new DigestOutputStream(out, digest), save.hasLabel() ? save.getLabel() : null);
             for (List<Response.Entry> entries; (entries = pages.next()) != null; ) {
                 long bytes = 0;
                 for (Response.Entry entry : entries) {
-                    file.write(entry);
+                    file.write(since == 0 ? entry : entry.toBuilder().clearCommit().build());
                     bytes += PartFile.bytesOf(entry);
                 }
                 tally.add(entries.size(), bytes);

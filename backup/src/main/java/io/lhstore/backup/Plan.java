@@ -1,5 +1,6 @@
 package io.lhstore.backup;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.List;
  * @param job the id of the errand that began it, and so of the backup
  * @param generation the id of the cluster's last recovery. It is left out if there was none, so that 0.2.0 can take over
  * @param buckets the parts are the buckets of a file of that size, whatever splits later
+ * @param parent null for a full backup
  */
 record Plan(
         long job,
@@ -18,8 +20,13 @@ record Plan(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) long generation,
         long timestamp,
         int buckets,
-        List<Contents.Observer> observers) {
+        List<Contents.Observer> observers,
+@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Parent parent) {
     static final String FILE = "plan.json";
+
+    long since() {
+        return parent == null ? 0 : parent.timestamp();
+    }
 
     static Plan read(Archive archive) throws IOException {
         try {

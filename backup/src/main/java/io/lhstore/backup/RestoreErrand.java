@@ -31,6 +31,7 @@ final class RestoreErrand {
     private final boolean attended;
     private final Errand errand;
     private final Tally tally;
+    private final Chain chain;
     private final Contents contents;
     private final RestorePlan plan;
 
@@ -41,7 +42,8 @@ final class RestoreErrand {
         this.tally = tally;
         attended = crew instanceof LocalBackups;
         restores = store.admin().restores();
-        contents = Contents.read(archive);
+        chain = Chain.read(archive);
+contents = chain.newest();
         plan = plan();
     }
 
@@ -59,7 +61,7 @@ final class RestoreErrand {
         }
         tally.update(state -> state.setTimestamp(contents.timestamp()));
         if (errand.getRestore().getOnlyCheck()) {
-            BackupCheck.run(contents, RestoreWork.partsIn(contents, ranges), crew, errand, tally);
+            BackupCheck.run(chain, ranges, crew, errand, tally);
         } else {
             ClusterJob joined = begin();
             boolean repeated = joined.getState() == State.DONE && joined.getCommand() != errand.getId();
@@ -68,7 +70,7 @@ final class RestoreErrand {
             show(end.getProgress());
             tally.update(state -> state.setRound(end.getRound()).setRepeated(repeated));
         }
-        tally.update(state -> state.addAllGaps(gaps));
+        tally.update(state -> state.addAllGaps(gaps).setLinks(chain.links().size()));
     }
 
     private RestorePlan plan() {

@@ -31,26 +31,20 @@ final class RestoreWork implements Carrier.Work {
         reached = inherited;
     }
 
-    static List<Contents.Part> partsIn(Contents contents, List<Range> ranges) {
-        return contents.parts().stream()
-                .filter(part -> ranges.stream().anyMatch(part.range()::overlaps))
-                .toList();
-    }
-
     @Override
     public void run(ClusterJob job, Tally tally) throws IOException {
         inherited = RestoreCheckpoint.parseFrom(job.getProgress().getCheckpoint());
         reached = inherited;
         RestorePlan plan = job.getRestore();
         Errand place = Errand.newBuilder().setUrl(plan.getUrl()).build();
-        Contents contents = Contents.read(Archive.at(plan.getUrl()));
-        if (!contents.identity().equals(plan.getBackup())) {
+        Chain chain = Chain.read(Archive.at(plan.getUrl()));
+        if (!chain.newest().identity().equals(plan.getBackup())) {
             throw new IllegalArgumentException(plan.getUrl() + " holds another backup than when the restore began");
         }
         List<Range> ranges = Restorations.ranges(plan);
-        List<Contents.Part> parts = partsIn(contents, ranges);
+        List<Contents.Part> parts = chain.largest().contents().partsIn(ranges);
         if (!inherited.getChecked().equals(plan.getUrl())) {
-            BackupCheck.run(contents, parts, crew, place, tally);
+            BackupCheck.run(chain, ranges, crew, place, tally);
             reached = inherited.toBuilder().setChecked(plan.getUrl()).build();
         }
         tally.update(state -> state.clear());
@@ -60,17 +54,26 @@ final class RestoreWork implements Carrier.Work {
                 .filter(i -> !done.get(i))
                 .boxed()
                 .toList();
-        Errand.Read.Builder how = Errand.Read.newBuilder().setRound(job.getRound());
-        ranges.forEach(
-                range -> how.addLoad(KeyGap.newBuilder().setFirst(range.first()).setLast(range.last())));
-        Errand.Read load = how.build();
         List<Dispatcher.Part> errands = left.stream()
                 .map(parts::get)
                 .map(part -> new Dispatcher.Part(
                         part.range().first(),
-                        () -> Errand.newBuilder().setRead(contents.reading(part).mergeFrom(load))))
+                        () -> Errand.newBuilder().setRead(loading(chain, part, ranges).setRound(job.getRound()))))
                 .toList();
         new Dispatcher(crew, place, tally, errands).run(results -> reach(left, results));
+    }
+
+    private static Errand.Read.Builder loading(Chain chain, Contents.Part part, List<Range> ranges) {
+        Range own = part.range();
+        List<Range> wanted = ranges.stream()
+                .filter(own::overlaps)
+                .map(range -> new Range(
+                        own.contains(range.first()) ? range.first() : own.first(),
+                        own.contains(range.last()) ? range.last() : own.last()))
+                .toList();
+        Errand.Read.Builder read = Errand.Read.newBuilder().addAllLinks(chain.filesFor(part, wanted));
+        wanted.forEach(range -> read.addLoad(KeyGap.newBuilder().setFirst(range.first()).setLast(range.last())));
+        return read;
     }
 
     private void reach(List<Integer> left, Map<Integer, Dispatcher.Result> results) {

@@ -46,6 +46,11 @@ final class S3Archive implements Archive {
     }
 
     @Override
+    public String url() {
+        return ("s3://" + bucket + "/" + prefix).replaceFirst("/$", "");
+    }
+
+    @Override
     public Set<String> list() throws IOException {
         return ask(s3 -> s3.listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix)).contents().stream()
                 .map(object -> object.key().substring(prefix.length()))

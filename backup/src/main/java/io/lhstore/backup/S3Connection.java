@@ -36,6 +36,9 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  * metadata address, is given to it.
  */
 final class S3Connection {
+    /** Each part that is being loaded has a download open for each link of its chain. */
+    private static final int MOST_CONNECTIONS = 10 * Chain.MOST_LINKS;
+
     private static final BackoffStrategy BACKOFF =
             BackoffStrategy.exponentialDelay(Duration.ofMillis(100), Duration.ofSeconds(10));
 
@@ -59,7 +62,7 @@ final class S3Connection {
         patience = seconds("LHSTORE_S3_PATIENCE", 300);
         S3ClientBuilder builder = S3Client.builder()
                 // The JDK's own client can't be stopped in the middle of a write.
-                .httpClientBuilder(Apache5HttpClient.builder().socketTimeout(timeout))
+                .httpClientBuilder(Apache5HttpClient.builder().socketTimeout(timeout).maxConnections(MOST_CONNECTIONS))
                 .credentialsProvider(this::keys)
                 .region(Region.of(variable("AWS_REGION", "AWS_DEFAULT_REGION").orElse("us-east-1")))
                 .defaultsMode(DefaultsMode.STANDARD)

@@ -1,5 +1,7 @@
 package io.lhstore.backup;
 
+import java.util.PrimitiveIterator;
+import java.util.stream.IntStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.security.MessageDigest;
@@ -14,11 +16,11 @@ import java.util.zip.CRC32C;
  * CRC of each block. The second holds each block back until it has that CRC.
  */
 final class VerifiedStream extends InputStream {
-    private static final int BLOCK_BYTES = 1 << 20;
+    private static final int BLOCK_BYTES = 128 << 10;
 
     private final Archive archive;
     private final String file;
-    private final Queue<Long> crcs = new ArrayDeque<>();
+    private final PrimitiveIterator.OfInt crcs;
     private final byte[] block = new byte[BLOCK_BYTES];
     private final InputStream in;
     private int position;
@@ -30,16 +32,18 @@ final class VerifiedStream extends InputStream {
         this.archive = archive;
         this.file = file;
         MessageDigest digest = Contents.digest("SHA-256");
+        IntStream.Builder noted = IntStream.builder();
         try (InputStream first = archive.read(file)) {
             for (int length; (length = first.readNBytes(block, 0, BLOCK_BYTES)) > 0; ) {
                 digest.update(block, 0, length);
-                crcs.add(crc(block, length));
+                noted.add(crc(block, length));
                 tally.add(0, 0);
             }
         }
         if (!HexFormat.of().formatHex(digest.digest()).equalsIgnoreCase(sha256)) {
             throw new DamagedBackupException(archive, file, "does not match " + Contents.SUMS);
         }
+        crcs = noted.build().iterator();
         in = archive.read(file);
     }
 
@@ -69,9 +73,9 @@ final class VerifiedStream extends InputStream {
 
     /** Whether a byte is left. A parser may swallow the refusal, so it is repeated. */
     private boolean fill() throws IOException {
-        if (!changed && position == limit && !crcs.isEmpty()) {
+        if (!changed && position == limit && crcs.hasNext()) {
             int length = in.readNBytes(block, 0, BLOCK_BYTES);
-            changed = crc(block, length) != crcs.remove();
+            changed = crc(block, length) != crcs.nextInt();
             position = 0;
             limit = length;
         }
@@ -81,9 +85,9 @@ final class VerifiedStream extends InputStream {
         return position < limit;
     }
 
-    private static long crc(byte[] bytes, int length) {
+    private static int crc(byte[] bytes, int length) {
         CRC32C crc = new CRC32C();
         crc.update(bytes, 0, length);
-        return crc.getValue();
+        return (int) crc.getValue();
     }
 }

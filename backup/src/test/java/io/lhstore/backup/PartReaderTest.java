@@ -23,7 +23,7 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 
 class PartReaderTest {
-    private static final PartLabel LABEL = PartFile.label(1, 2, 3, Range.ALL);
+    private static final PartLabel LABEL = PartFile.label(1, 2, 0, 3, Range.ALL);
 
     private final List<Response.Entry> entries =
             IntStream.range(0, 3000).mapToObj(i -> entry("key" + i)).toList();
@@ -60,10 +60,10 @@ class PartReaderTest {
                 .build();
         Archive archive = serving(sound, line("wrong"), sound, sound);
 
-        assertThatThrownBy(() -> PartReader.readVerified(archive, read, new Tally(), loaded::add))
+        assertThatThrownBy(() -> load(archive, read))
                 .isInstanceOf(DamagedBackupException.class);
         assertThat(loaded).isEmpty();
-        PartReader.readVerified(archive, read, new Tally(), loaded::add);
+        load(archive, read);
         assertThat(loaded).hasSize(1);
     }
 
@@ -81,7 +81,15 @@ class PartReaderTest {
                 .setLabel(LABEL)
                 .setSha256(HexFormat.of().formatHex(Contents.digest("SHA-256").digest(file(entries))))
                 .build();
-        PartReader.readVerified(serving(readings), read, new Tally(), loaded::add);
+        load(serving(readings), read);
+    }
+
+    private void load(Archive archive, Errand.Read read) throws IOException {
+        try (PartReader reader = PartReader.verified(archive, read, new Tally(), _ -> {})) {
+            for (Response.Entry entry; (entry = reader.next()) != null; ) {
+                loaded.add(entry);
+            }
+        }
     }
 
     private static Archive serving(byte[]... readings) {

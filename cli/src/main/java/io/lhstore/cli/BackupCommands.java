@@ -1,5 +1,8 @@
 package io.lhstore.cli;
 
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import io.lhstore.bench.ClusterOptions;
 import io.lhstore.backup.LocalBackups;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.Store;
@@ -39,13 +42,27 @@ final class BackupCommands {
     @Command(
             name = "backup",
             description = "Copy every key at one snapshot to a new or empty place, with checksums, while writes go on.",
-            footer = {"  lhstore backup s3://backups/$(date +%%F)", "  lhstore backup /backups/monday"})
+            footer = {"  lhstore backup s3://backups/$(date +%%F)", "  lhstore backup s3://backups/tuesday --since s3://backups/monday", "  lhstore backup /backups/monday"})
     static final class Save extends CopyCommand {
         @Parameters(paramLabel = "PLACE", description = PLACE)
         String place = "";
 
         @Option(names = "--skip-unavailable", description = "Go on without buckets that have no quorum, and list them.")
         boolean skipUnavailable;
+
+        @Option(
+                names = "--since",
+                paramLabel = "PLACE",
+                description = "Copy only what was written or deleted since that backup, the newest of its chain.")
+        @Nullable
+        String since;
+
+        @Option(
+                names = "--chain-for",
+                paramLabel = "TIME",
+                converter = ClusterOptions.Durations.class,
+                description = "How long a backup with --since can follow this one. 0 ends the chain. Default: 8d.")
+        Duration chainFor = Backups.DEFAULT_CHAIN_TIME;
 
         @Mixin
         final SnapshotOptions source = new SnapshotOptions();
@@ -62,13 +79,19 @@ final class BackupCommands {
 
         @Override
         Backups.Progress run(Store store, Backups backups, String url) {
-            Backups chosen = backups.skippingUnavailable(skipUnavailable);
+            Backups chosen = backups.skippingUnavailable(skipUnavailable).chainingFor(chainFor);
+            if (since != null) {
+                if (since.isEmpty() || isUrl(since) != isUrl(place)) {
+                    throw new BadInputException("give both places as URLs, or both as folders");
+                }
+                chosen = chosen.since(urlOf(since));
+            }
             return source.at == null ? chosen.save(url) : chosen.save(url, source.at.timestamp(store));
         }
 
         @Override
         String verb() {
-            return "backed up";
+            return since == null ? "backed up" : "backed up the changes of";
         }
     }
 }

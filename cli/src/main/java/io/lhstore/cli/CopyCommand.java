@@ -1,5 +1,6 @@
 package io.lhstore.cli;
 
+import java.time.temporal.ChronoUnit;
 import io.lhstore.cli.bulk.Progress;
 import io.lhstore.cli.bulk.UnfinishedException;
 import io.lhstore.client.Store;
@@ -53,7 +54,13 @@ abstract class CopyCommand implements Callable<Integer> {
                         }
                     });
             Backups.Progress end = run(store, backups, url);
-            System.err.println(copied.end(outcome(end.gaps().isEmpty()), end) + ", as of timestamp " + end.timestamp());
+            end.chain()
+                    .ifPresent(hold -> System.err.printf(
+                            "a backup with --since can follow this one until %s (hold %s)%n",
+                            hold.until().truncatedTo(ChronoUnit.SECONDS), hold.name()));
+            System.err.println(copied.end(outcome(end.gaps().isEmpty()), end)
+                    + (end.links() > 1 ? ", in a chain of " + end.links() + " backups" : "")
+                    + ", as of timestamp " + end.timestamp());
             ScanOptions.report(end.gaps());
             end.warnings().forEach(warning -> System.err.println("warning: " + warning.replaceAll("\\p{Cc}", "?")));
             return Exit.DONE;

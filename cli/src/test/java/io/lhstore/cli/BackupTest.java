@@ -85,7 +85,7 @@ class BackupTest {
             Backups.Progress end = save(store, url, () -> cluster.kill(2));
             assertThat(cluster.running(2)).isEmpty();
             assertThat(end.keys()).isEqualTo(saved.size());
-            assertThat(store.admin().holds().list()).isEmpty();
+            assertThat(store.admin().holds().list()).map(Holds.Hold::deletionsOnly).containsExactly(true);
         }
         try (LocalCluster cluster = cluster("second", 4, 5);
                 Store store = cluster.builder().connect()) {
@@ -135,7 +135,7 @@ class BackupTest {
             cli.run("restore", url, "--check").fails(2, "never finished");
             cli.run("backup", url).fails(2, "--resume");
             cli.run("backup", url, "--resume").ok();
-            assertThat(cli.run("hold", "list").ok()).isEmpty();
+            assertThat(cli.run("hold", "list").ok()).startsWith("chain-").hasLineCount(1);
         }
         try (LocalCluster cluster = cluster("second", 1, 3);
                 Store store = cluster.builder().connect()) {

@@ -71,9 +71,11 @@ class SavedStoreTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void aSavedBackupBringsItsObserversAndWhatWasPending(int format) throws IOException {
-        extract(Path.of("src/test/saved-backups/format-" + format + ".zip"), "backup");
+    @ValueSource(strings = {"2", "3", "3-chain"})
+    void aSavedBackupBringsItsObserversAndWhatWasPending(String format) throws IOException {
+        for (String link : format.endsWith("chain") ? SavedChain.LINKS : List.of("backup")) {
+            extract(Path.of("src/test/saved-backups/format-" + format + ".zip"), link);
+        }
         try (LocalCluster cluster = LocalCluster.at(folder.resolve("cluster"))
                         .up(LocalCluster.Options.forTests().nodes(1).replicas(1));
                 Store store = cluster.builder().connect()) {

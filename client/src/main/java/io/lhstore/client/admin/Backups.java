@@ -1,5 +1,8 @@
 package io.lhstore.client.admin;
 
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
 import io.lhstore.client.Gap;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.Errand;
@@ -28,6 +31,8 @@ public final class Backups {
      * @param gaps what the backup lacks; known only at the end. It is whole only if this is empty.
      * @param warnings the nodes whose share others had to do, each with the reason; known only at the end
      * @param repeated an earlier call had finished this restore, and this one loaded nothing
+     * @param links how many backups its chain has, which is 1 for a full backup; known only at the end
+     * @param chain at a backup's end, the hold that lets another follow it
      */
     public record Progress(
             long timestamp,
@@ -38,12 +43,17 @@ public final class Backups {
             boolean checking,
             List<Gap> gaps,
             List<String> warnings,
-            boolean repeated) {}
+            boolean repeated,
+int links,
+Optional<Holds.Hold> chain) {}
 
     /** Where the work is directed from. */
     public interface Director {
         ErrandState run(Errand errand, Consumer<ErrandState> progress);
     }
+
+    /** A weekly backup can follow the last one, also if it is a day late. */
+    public static final Duration DEFAULT_CHAIN_TIME = Duration.ofDays(8);
 
     private final Director director;
     private final Errand options;
@@ -51,7 +61,7 @@ public final class Backups {
 
     /** Applications get theirs from {@link Admin#backups}. */
     public Backups(Director director) {
-        this(director, Errand.getDefaultInstance(), progress -> {});
+        this(director, Errand.newBuilder().setBackup(Errand.Backup.newBuilder().setChainMillis(DEFAULT_CHAIN_TIME.toMillis())).build(), progress -> {});
     }
 
     private Backups(Director director, Errand options, Consumer<Progress> listener) {
@@ -71,6 +81,29 @@ public final class Backups {
                 director, options.toBuilder().setSkipUnavailable(skip).build(), listener);
     }
 
+    /**
+     * Makes a backup incremental: it has only what was written or deleted since the one at that URL, which must be this
+     * cluster's, whole, and the newest of its chain. A restore of it reads the whole chain.
+     */
+    public Backups since(String url) {
+        if (url.isEmpty()) {
+            throw new IllegalArgumentException("an incremental backup needs the URL of an earlier one");
+        }
+        return with(options.getBackup().toBuilder().setSince(url));
+    }
+
+    /** Sets how long a backup waits for the next link of its chain. With zero, none can follow it. */
+    public Backups chainingFor(Duration time) {
+        if (time.isNegative() || time.toDays() > 365) {
+            throw new IllegalArgumentException("a chain can wait for up to a year");
+        }
+        return with(options.getBackup().toBuilder().setChainMillis(time.toMillis()));
+    }
+
+    private Backups with(Errand.Backup.Builder backup) {
+        return new Backups(director, options.toBuilder().setBackup(backup).build(), listener);
+    }
+
     /** The listener is called several times a second, on the caller's thread. To stop the work, it may throw. */
     public Backups reporting(Consumer<Progress> listener) {
         return new Backups(director, options, listener);
@@ -78,7 +111,7 @@ public final class Backups {
 
     /** Copies the newest snapshot to a place that is empty. */
     public Progress save(String url) {
-        return run(url, options.toBuilder().setBackup(Errand.Backup.getDefaultInstance()));
+        return save(url, options.getBackup().toBuilder());
     }
 
     /** Copies an earlier snapshot. */
@@ -86,10 +119,18 @@ public final class Backups {
         if (timestamp <= 0) {
             throw new IllegalArgumentException(timestamp + " is not a timestamp");
         }
-        return run(url, options.toBuilder().setBackup(Errand.Backup.newBuilder().setTimestamp(timestamp)));
+        return save(url, options.getBackup().toBuilder().setTimestamp(timestamp));
     }
 
-    /** Reads every byte of the backup, and throws if it is damaged or unfinished. The result has its gaps. */
+    private Progress save(String url, Errand.Backup.Builder backup) {
+        if (options.getSkipUnavailable() && !backup.getSince().isEmpty()) {
+            throw new IllegalArgumentException(
+                    "an incremental backup can't skip buckets, since their keys would restore with old values");
+        }
+        return run(url, options.toBuilder().setBackup(backup));
+    }
+
+    /** Reads every byte of the backup and its chain, and throws if it is damaged or unfinished. The result has its gaps. */
     public Progress check(String url) {
         return run(
                 url, options.toBuilder().setRestore(Errand.Restore.newBuilder().setOnlyCheck(true)));
@@ -137,6 +178,11 @@ public final class Backups {
                 state.getChecking(),
                 state.getGapsList().stream().map(Gap::decode).toList(),
                 List.copyOf(state.getWarningsList()),
-                state.getRepeated());
+                state.getRepeated(),
+                state.getLinks(),
+                Optional.of(state.getChain())
+                        .filter(hold -> state.hasChain())
+                        .map(hold -> new Holds.Hold(
+                                hold.getName(), hold.getTimestamp(), Instant.ofEpochMilli(hold.getUntilMillis()), true)));
     }
 }

@@ -34,6 +34,7 @@ public final class Copying {
     }
 
     private static final int FEATURE_LEVEL = 2;
+    private static final int CHAINS_FEATURE_LEVEL = 3;
     private static final int SILENCE_MILLIS = 5000;
     private static final int MOST_TAKE_OVERS = 10;
     private static final int LONGEST_POLL_MILLIS = 250;
@@ -52,9 +53,13 @@ public final class Copying {
 
     /** Throws a {@link RefusedException} while the cluster has a node that can't load keys or run errands. */
     public Layout upgradedLayout() {
+        return layoutOfLevel(FEATURE_LEVEL);
+    }
+
+    private Layout layoutOfLevel(int level) {
         Layout layout = layout();
-        if (layout.featureLevel() < FEATURE_LEVEL) {
-            throw new RefusedException("this needs feature level " + FEATURE_LEVEL + ": finish upgrading the nodes");
+        if (layout.featureLevel() < level) {
+            throw new RefusedException("this needs feature level " + level + ": finish upgrading the nodes");
         }
         return layout;
     }
@@ -128,10 +133,12 @@ public final class Copying {
         Errand timed = errand.hasBackup()
                 ? errand.toBuilder().setTimeoutMillis(driver.timeoutMillis()).build()
                 : errand;
+        // A director of an earlier release would take a full backup in place of an incremental one.
+        int level = errand.getBackup().getSince().isEmpty() ? FEATURE_LEVEL : CHAINS_FEATURE_LEVEL;
         Map<String, String> unfit = new TreeMap<>();
         String silence = "no storage node is up";
         for (int takeOvers = 0; takeOvers < MOST_TAKE_OVERS; takeOvers++) {
-            List<String> nodes = new ArrayList<>(workers(upgradedLayout()));
+            List<String> nodes = new ArrayList<>(workers(layoutOfLevel(level)));
             nodes.removeAll(unfit.keySet());
             if (nodes.isEmpty()) {
                 break;

@@ -1,0 +1,117 @@
+package io.lhstore.backup;
+
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.Snapshot;
+import io.lhstore.client.UnavailableException;
+import io.lhstore.client.admin.Holds;
+import io.lhstore.client.admin.Holds.Hold;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The holds of one backup. While it runs, one keeps its snapshot. After it, one keeps the records of deletions for the
+ * next link of its chain. A backup is as good without them, as it is with a client's certificate, in a cluster that is
+ * being upgraded, or with no control group: then it can't outlive its director, and no link may be able to follow it.
+ */
+final class BackupHolds {
+    /** How long an interrupted backup can be resumed. Meanwhile nothing is cleaned up. */
+    private static final Duration RESUMABLE = Duration.ofMinutes(30);
+
+    private static final long RENEWAL_NANOS = Duration.ofMinutes(1).toNanos();
+
+    /** Each full backup starts a chain, and frequent ones must leave room for other holds. */
+    private static final int MOST_CHAINS = 32;
+
+    private static final String CHAIN = "chain-";
+
+    private final Holds holds;
+    private final Plan plan;
+    private boolean refused;
+    private long renewedAt;
+
+    BackupHolds(Holds holds, Plan plan) {
+        this.holds = holds;
+        this.plan = plan;
+    }
+
+    void take(Snapshot snapshot) {
+        try {
+            holds.create(snapshotName(), snapshot, RESUMABLE);
+            renewedAt = System.nanoTime();
+        } catch (RefusedException | UnavailableException e) {
+            refused = renewedAt == 0;
+            return;
+        }
+        Parent parent = plan.parent();
+        try {
+            if (parent != null
+                    && find(CHAIN + parent.backup())
+                            .filter(hold -> hold.until().isAfter(Instant.now().plus(RESUMABLE)))
+                            .isEmpty()) {
+                holds.keepDeletions(CHAIN + parent.backup(), parent.timestamp(), RESUMABLE);
+            }
+        } catch (RefusedException | UnavailableException e) {
+            // If the records are gone, the buckets say so.
+        }
+    }
+
+    void renewIfDue(Snapshot snapshot) {
+        if (!refused && System.nanoTime() - renewedAt > RENEWAL_NANOS) {
+            take(snapshot);
+        }
+    }
+
+    /** Before the backup is sealed, so that no finished one lacks it. Throws if the hold can't be had. */
+    void openChain(Duration duration) {
+        List<Hold> others = holds.list().stream()
+                .filter(hold -> hold.deletionsOnly() && hold.name().matches(CHAIN + "\\p{XDigit}{16}"))
+                .filter(hold -> !hold.name().equals(chainName()))
+                .sorted(Comparator.comparing(Hold::until))
+                .toList();
+        if (plan.parent() == null && others.size() >= MOST_CHAINS) {
+            holds.release(others.getFirst().name());
+        }
+        holds.keepDeletions(chainName(), plan.timestamp(), duration);
+    }
+
+    /**
+     * After the backup is sealed.
+     *
+     * @param endsChain the user wants no link after this one
+     * @return the hold that lets a link follow it
+     */
+    Optional<Hold> finish(boolean endsChain) {
+        if (refused) {
+            return Optional.empty();
+        }
+        try {
+            Optional<Hold> chain = find(chainName());
+            holds.release(snapshotName());
+            Parent parent = plan.parent();
+            // The parent's hold covers this backup too, so it stays if that has none.
+            if (parent != null && (endsChain || chain.isPresent())) {
+                holds.release(CHAIN + parent.backup());
+            }
+            return chain;
+        } catch (RefusedException | UnavailableException e) {
+            // The backup is done, and the holds run out.
+            return Optional.empty();
+        }
+    }
+
+    private Optional<Hold> find(String name) {
+        return holds.list().stream().filter(hold -> hold.name().equals(name)).findFirst();
+    }
+
+    private String snapshotName() {
+        return "backup-" + plan.timestamp();
+    }
+
+    private String chainName() {
+        return CHAIN + HexFormat.of().toHexDigits(plan.job());
+    }
+}

@@ -1,0 +1,112 @@
+package io.lhstore.backup;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.wire.Errand;
+import io.lhstore.protocol.wire.Response;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys of a chain's files in key order, each as the newest link that names it has it, and without the deleted ones.
+ * So a restore loads no key twice, and its pages need no order.
+ */
+final class MergedLinks implements Closeable {
+    private final Tally tally;
+    private final List<Cursor> cursors = new ArrayList<>();
+    private final PriorityQueue<Cursor> heads = new PriorityQueue<>(
+            Comparator.comparing((Cursor cursor) -> cursor.entry.getKey(), Keys.ORDER)
+                    .thenComparingInt(cursor -> cursor.age));
+    private boolean begun;
+
+    /**
+     * @param links the newest first
+     * @param notices gets those of the newest link alone, since each link has all that were pending at its time
+     */
+    MergedLinks(
+            List<Errand.Read.Link> links, Function<String, Archive> places, Tally tally, Consumer<ByteString> notices) {
+        this.tally = tally;
+        for (Errand.Read.Link link : links) {
+            cursors.add(new Cursor(
+                    cursors.size(),
+                    places.apply(link.getUrl()),
+                    link.getFilesList().iterator(),
+                    cursors.isEmpty() ? notices : _ -> {}));
+        }
+    }
+
+    /** Null at the end. */
+    Response.@Nullable Entry next() throws IOException {
+        if (!begun) {
+            begun = true;
+            for (Cursor cursor : cursors) {
+                cursor.advance();
+            }
+        }
+        for (Cursor first; (first = heads.poll()) != null; ) {
+            Response.Entry entry = first.entry;
+            while (!heads.isEmpty() && heads.element().entry.getKey().equals(entry.getKey())) {
+                heads.remove().advance();
+            }
+            first.advance();
+            if (!entry.getDeleted()) {
+                return entry;
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (Cursor cursor : cursors) {
+            if (cursor.file != null) {
+                cursor.file.close();
+            }
+        }
+    }
+
+    /** Goes through one link's files, whose ranges follow one another. */
+    private final class Cursor {
+        final int age;
+        final Archive archive;
+        final Iterator<Errand.Read> files;
+        final Consumer<ByteString> notices;
+
+        @Nullable
+        PartReader file;
+
+        Response.Entry entry = Response.Entry.getDefaultInstance();
+
+        Cursor(int age, Archive archive, Iterator<Errand.Read> files, Consumer<ByteString> notices) {
+            this.age = age;
+            this.archive = archive;
+            this.files = files;
+            this.notices = notices;
+        }
+
+        /** It joins the heads again, unless it is at its end. */
+        void advance() throws IOException {
+            while (file != null || files.hasNext()) {
+                if (file == null) {
+                    file = PartReader.verified(archive, files.next(), tally, notices);
+                }
+                Response.Entry next = file.next();
+                if (next != null) {
+                    entry = next;
+                    heads.add(this);
+                    return;
+                }
+                file.close();
+                file = null;
+            }
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package io.lhstore.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.KeyGap;
+import io.lhstore.protocol.wire.PartLabel;
+import io.lhstore.protocol.wire.Response;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Chains that are written here, with no cluster. */
+class ChainTest {
+    private static final long CLUSTER = 7;
+
+    @TempDir
+    Path folder;
+
+    private final Map<ByteString, Response.Entry> live = new TreeMap<>(Keys.ORDER);
+    private Random random = new Random(0);
+    private long timestamp;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void linksOfAnySizesMergeToTheLastSnapshotAndGiveNoKeyTwice(int seed) throws IOException {
+        random = new Random(seed);
+        String last = null;
+        for (int link = 0, buckets = 1; link < 5; link++, buckets += random.nextInt(4)) {
+            save("link" + link, last, buckets, random.nextInt(4) == 0 ? 0 : random.nextInt(300), List.of());
+            last = "link" + link;
+        }
+        Chain chain = read("link4");
+        List<Response.Entry> loaded = new ArrayList<>();
+        for (Contents.Part part : chain.largest().contents().parts()) {
+            try (MergedLinks entries =
+                    new MergedLinks(chain.filesFor(part, List.of(part.range())), Archive::at, new Tally(), _ -> {})) {
+                for (Response.Entry entry; (entry = entries.next()) != null; ) {
+                    if (part.range().contains(Keys.position(entry.getKey()))) {
+                        loaded.add(entry);
+                    }
+                }
+            }
+        }
+        assertThat(loaded).isNotEmpty().isEqualTo(List.copyOf(live.values()));
+    }
+
+    @Test
+    void aChainMayMoveAsAWholeButNoLinkMayGoOrBeReplaced() throws IOException {
+        save("here/a", null, 1, 5, List.of());
+        Files.createSymbolicLink(folder.resolve("latest"), folder.resolve("here/a"));
+        save("here/b", "latest", 1, 5, List.of());
+        save("here/c", "here/b", 1, 5, List.of());
+        Files.move(folder.resolve("here"), folder.resolve("there"));
+        assertThat(read("there/c").links()).hasSize(3);
+
+        Files.move(folder.resolve("there/a"), folder.resolve("away"));
+        assertThatThrownBy(() -> read("there/c")).hasMessageContainingAll("broken", "there/a, which is missing");
+        // Of the same cluster and the same snapshot.
+        timestamp = 0;
+        save("there/a", null, 1, 5, List.of());
+        assertThatThrownBy(() -> read("there/c")).hasMessageContaining("there/a, which holds another backup now");
+        Files.delete(folder.resolve("there/b/SHA256SUMS"));
+        assertThatThrownBy(() -> read("there/c")).hasMessageContainingAll("broken", "never finished");
+    }
+
+    @Test
+    void onlyAWholeBackupOfThisClustersHistoryCanBeFollowed() throws IOException {
+        save("whole", null, 1, 5, List.of());
+        read("whole").requireToFollow(CLUSTER, 0);
+        assertThatThrownBy(() -> read("whole").requireToFollow(CLUSTER + 1, 0)).hasMessageContaining("another cluster");
+        assertThatThrownBy(() -> read("whole").requireToFollow(CLUSTER, 1)).hasMessageContaining("before a recovery");
+
+        save("partial", null, 1, 5, List.of(KeyGap.newBuilder().setLast(9).build()));
+        assertThatThrownBy(() -> read("partial").requireToFollow(CLUSTER, 0)).hasMessageContaining("is partial");
+        save("after", "partial", 1, 5, List.of());
+        assertThatThrownBy(() -> read("after")).hasMessageContaining("is partial");
+    }
+
+    @Test
+    void aChainIsNeverMadeLongerThanARestoreTakes() throws IOException {
+        save("last", null, 1, 1, List.of());
+        Chain longest = new Chain(
+                Collections.nCopies(Chain.MOST_LINKS, read("last").links().getFirst()));
+        assertThatThrownBy(() -> longest.requireToFollow(CLUSTER, 0)).hasMessageContaining("take a full backup");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "s3://b/week/tue, s3://b/week/mon, ../mon",
+        "s3://b/tue, s3://b, ..",
+        "s3://b, s3://b/mon, mon",
+        "s3://b/tue, s3://other/mon, s3://other/mon",
+        "s3://b/tue, s3://b/odd//mon, s3://b/odd//mon",
+        "s3://b/tue, file:///mon, file:///mon",
+        "file:///b/a b/tue, file:///b/mon, ../../mon"
+    })
+    void aParentIsFoundFromItsChild(String child, String parent, String place) {
+        assertThat(Parent.place(child, parent)).isEqualTo(place);
+        assertThat(Parent.resolve(child, place)).isEqualTo(parent);
+    }
+
+    private Chain read(String name) throws IOException {
+        return Chain.read(new FolderArchive(folder.resolve(name)));
+    }
+
+    private void save(String name, @Nullable String since, int buckets, int writes, List<KeyGap> gaps)
+            throws IOException {
+        Map<ByteString, Response.Entry> changes = write(writes);
+        Archive archive = new FolderArchive(folder.resolve(name));
+        archive.create();
+        Parent parent = since == null ? null : Parent.of(read(since).links().getFirst(), archive);
+        Plan plan = new Plan(random.nextLong(), CLUSTER, 0, ++timestamp, buckets, List.of(), parent);
+        List<Contents.Part> parts = new ArrayList<>();
+        for (int bucket = 0; bucket < buckets; bucket++) {
+            Range range = Range.of(bucket, Lh.bucketLevel(bucket, buckets));
+            PartLabel label = PartFile.label(CLUSTER, plan.job(), plan.since(), timestamp, range);
+            List<Response.Entry> entries = (parent == null ? live : changes)
+                    .values().stream()
+                            .filter(entry -> range.contains(Keys.position(entry.getKey())))
+                            .toList();
+            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+            PartFile file = new PartFile(bytes, label);
+            for (Response.Entry entry : entries) {
+                file.write(entry);
+            }
+            file.finish(gaps);
+            Files.write(folder.resolve(name, PartFile.name(label, 0)), bytes.toByteArray());
+            parts.add(new Contents.Part(PartFile.name(label, 0), Contents.sha256(bytes.toByteArray()), entries.size()));
+        }
+        Contents.of(plan, gaps, parts).seal(archive);
+    }
+
+    private Map<ByteString, Response.Entry> write(int writes) {
+        Map<ByteString, Response.Entry> changes = new TreeMap<>(Keys.ORDER);
+        for (int i = 0; i < writes; i++) {
+            ByteString key = Keys.encode(("row" + random.nextInt(200)).getBytes(UTF_8), new byte[0]);
+            Response.Entry.Builder entry = Response.Entry.newBuilder().setKey(key);
+            if (random.nextInt(3) == 0) {
+                live.remove(key);
+                entry.setDeleted(true);
+            } else {
+                live.put(key, entry.setValue(ByteString.copyFromUtf8(timestamp + "/" + i)).build());
+            }
+            changes.put(key, entry.build());
+        }
+        return changes;
+    }
+}
