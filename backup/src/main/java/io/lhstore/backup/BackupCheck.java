@@ -19,8 +19,8 @@ final class BackupCheck {
     static void run(Archive archive, Crew crew, Errand job, Tally tally) throws IOException {
         Chain chain = Chain.read(archive);
         run(chain, List.of(Range.ALL), crew, job, tally);
-        tally.update(state -> state.setLinks(chain.links().size())
-                .addAllGaps(chain.newest().gaps()));
+        tally.update(state ->
+                state.setLinks(chain.links().size()).addAllGaps(chain.newest().gaps()));
     }
 
     /** Reads the files that have keys for those ranges. */
@@ -29,9 +29,11 @@ final class BackupCheck {
         List<Dispatcher.Part> errands = new ArrayList<>();
         for (Chain.Link link : chain.links()) {
             for (Contents.Part part : link.contents().partsIn(ranges)) {
-                errands.add(new Dispatcher.Part(part.range().first(), () -> Errand.newBuilder()
-                        .setUrl(link.url())
-                        .setRead(link.contents().reading(part))));
+                errands.add(new Dispatcher.Part(
+                        part.range().first(),
+                        () -> Errand.newBuilder()
+                                .setUrl(link.url())
+                                .setRead(link.contents().reading(part))));
             }
         }
         Iterator<Dispatcher.Result> results =

@@ -1,13 +1,11 @@
 package io.lhstore.backup;
 
-import org.jspecify.annotations.Nullable;
-import io.lhstore.client.Scan;
-import io.lhstore.client.SnapshotTooOldException;
-import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.client.Gap;
 import io.lhstore.client.Gaps;
 import io.lhstore.client.RefusedException;
+import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
+import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.Store;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.protocol.Layout;
@@ -18,6 +16,7 @@ import io.lhstore.protocol.Restorations;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.ErrandState;
+import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.protocol.wire.PartLabel;
 import io.lhstore.protocol.wire.RestorePlan;
 import java.io.IOException;
@@ -31,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Directs a backup. All that it knows is in the archive, so any node can take over, also after the command's death. */
 final class BackupJob {
@@ -147,7 +147,10 @@ final class BackupJob {
         // If it is the snapshot that is too old, this says so.
         store.admin().copying().pages(snapshot.timestamp(), first).next();
         try {
-            store.admin().copying().changes(since, snapshot.timestamp(), first, true).next();
+            store.admin()
+                    .copying()
+                    .changes(since, snapshot.timestamp(), first, true)
+                    .next();
         } catch (SnapshotTooOldException e) {
             throw chain.cannotFollow("is from before the changes that the cluster knows (its hold has ended, another"
                     + " backup has followed it, or a restore came since)");
@@ -201,7 +204,8 @@ final class BackupJob {
             try {
                 holds.openChain(Duration.ofMillis(job.getBackup().getChainMillis()));
             } catch (RefusedException | UnavailableException e) {
-                tally.update(state -> state.addWarnings("no hold keeps this backup open to --since: " + e.getMessage()));
+                tally.update(
+                        state -> state.addWarnings("no hold keeps this backup open to --since: " + e.getMessage()));
             }
         }
         Contents own = Contents.of(plan, gaps.list().stream().map(Gap::encoded).toList(), written);

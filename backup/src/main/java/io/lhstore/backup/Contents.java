@@ -1,8 +1,5 @@
 package io.lhstore.backup;
 
-import java.util.BitSet;
-import java.util.Collections;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -20,6 +17,8 @@ import java.io.IOException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -28,6 +27,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +46,7 @@ record Contents(
         long cluster,
         long backup,
         long generation,
- @Nullable Parent parent,
+        @Nullable Parent parent,
         long timestamp,
         long keys,
         List<KeyGap> gaps,
@@ -78,8 +78,8 @@ record Contents(
                 FORMAT,
                 plan.cluster(),
                 plan.job(),
-plan.generation(),
-plan.parent(),
+                plan.generation(),
+                plan.parent(),
                 plan.timestamp(),
                 parts.stream().mapToLong(Part::keys).sum(),
                 gaps,
@@ -157,8 +157,8 @@ plan.parent(),
                             ? Plan.read(archive).cluster()
                             : hex(manifest, "cluster"),
                     hex(manifest, "backup"),
-hex(manifest, "generation"),
-manifest.hasNonNull("parent") ? parent(archive, manifest.get("parent")) : null,
+                    hex(manifest, "generation"),
+                    manifest.hasNonNull("parent") ? parent(archive, manifest.get("parent")) : null,
                     manifest.path("timestamp").asLong(),
                     manifest.path("keys").asLong(),
                     gaps,
@@ -279,8 +279,7 @@ manifest.hasNonNull("parent") ? parent(archive, manifest.get("parent")) : null,
 
     /** Tells this backup from any other, for people too. */
     String identity() {
-        return "%d keys as of timestamp %d, checksum %.16s"
-                .formatted(keys, timestamp, checksum());
+        return "%d keys as of timestamp %d, checksum %.16s".formatted(keys, timestamp, checksum());
     }
 
     /** The SHA-256 of its parts' lines in SHA256SUMS. */

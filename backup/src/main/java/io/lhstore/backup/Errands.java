@@ -37,7 +37,8 @@ final class Errands {
                 } else if (read.getLinksCount() == 0) {
                     throw new IllegalArgumentException("a restore needs feature level 3: finish upgrading the nodes");
                 } else {
-                    read.getLinksList().forEach(link -> link.getFilesList().forEach(file -> requirePart(file.getFile())));
+                    read.getLinksList()
+                            .forEach(link -> link.getFilesList().forEach(file -> requirePart(file.getFile())));
                     new PartLoader(store, read, tally).load();
                 }
             }

@@ -56,7 +56,8 @@ final class PartFile {
         return PartLabel.newBuilder()
                 .setCluster(cluster)
                 .setBackup(backup)
-                .setSince(since).setTimestamp(timestamp)
+                .setSince(since)
+                .setTimestamp(timestamp)
                 .setFirst(range.first())
                 .setLast(range.last())
                 .build();

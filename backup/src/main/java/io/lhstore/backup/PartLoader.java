@@ -84,7 +84,8 @@ final class PartLoader {
     }
 
     private void endPage(int leftUnderWay) {
-        // Notices come at the end of each file, in no order, and one may be both in a bucket's memory and in its ledger.
+        // Notices come at the end of each file, in no order, and one may be both in a bucket's memory and in its
+        // ledger.
         List<Response.Entry> entries = pageKeys == page.size()
                 ? page
                 : page.stream()

@@ -78,8 +78,8 @@ final class PartReader implements Closeable {
     /** Reads it for nothing but the errand's result: the file's name, checksum, keys, bytes and gaps. */
     static void check(Archive archive, Errand.Read read, Tally tally) throws IOException {
         MessageDigest digest = Contents.digest("SHA-256");
-        try (PartReader reader = new PartReader(
-                archive, read, new DigestInputStream(archive.read(read.getFile()), digest), _ -> {})) {
+        try (PartReader reader =
+                new PartReader(archive, read, new DigestInputStream(archive.read(read.getFile()), digest), _ -> {})) {
             DamagedBackupException flaw = null;
             try {
                 reader.count(tally);

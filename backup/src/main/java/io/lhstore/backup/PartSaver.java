@@ -1,6 +1,5 @@
 package io.lhstore.backup;
 
-import io.lhstore.client.admin.Copying;
 import io.lhstore.client.Gap;
 import io.lhstore.client.Gaps;
 import io.lhstore.client.Observers;
@@ -8,6 +7,7 @@ import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.UnavailableException;
+import io.lhstore.client.admin.Copying;
 import io.lhstore.client.driver.Pager;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
@@ -78,7 +78,8 @@ final class PartSaver {
             for (List<Response.Entry> entries; (entries = pages.next()) != null; ) {
                 long bytes = 0;
                 for (Response.Entry entry : entries) {
-                    file.write(since == 0 ? entry : entry.toBuilder().clearCommit().build());
+                    file.write(
+                            since == 0 ? entry : entry.toBuilder().clearCommit().build());
                     bytes += PartFile.bytesOf(entry);
                 }
                 tally.add(entries.size(), bytes);

@@ -1,10 +1,10 @@
 package io.lhstore.backup;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The file with which a backup claims its place.
@@ -21,7 +21,7 @@ record Plan(
         long timestamp,
         int buckets,
         List<Contents.Observer> observers,
-@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Parent parent) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Parent parent) {
     static final String FILE = "plan.json";
 
     long since() {

@@ -43,7 +43,7 @@ final class RestoreErrand {
         attended = crew instanceof LocalBackups;
         restores = store.admin().restores();
         chain = Chain.read(archive);
-contents = chain.newest();
+        contents = chain.newest();
         plan = plan();
     }
 

@@ -58,7 +58,8 @@ final class RestoreWork implements Carrier.Work {
                 .map(parts::get)
                 .map(part -> new Dispatcher.Part(
                         part.range().first(),
-                        () -> Errand.newBuilder().setRead(loading(chain, part, ranges).setRound(job.getRound()))))
+                        () -> Errand.newBuilder()
+                                .setRead(loading(chain, part, ranges).setRound(job.getRound()))))
                 .toList();
         new Dispatcher(crew, place, tally, errands).run(results -> reach(left, results));
     }
@@ -72,7 +73,8 @@ final class RestoreWork implements Carrier.Work {
                         own.contains(range.last()) ? range.last() : own.last()))
                 .toList();
         Errand.Read.Builder read = Errand.Read.newBuilder().addAllLinks(chain.filesFor(part, wanted));
-        wanted.forEach(range -> read.addLoad(KeyGap.newBuilder().setFirst(range.first()).setLast(range.last())));
+        wanted.forEach(range ->
+                read.addLoad(KeyGap.newBuilder().setFirst(range.first()).setLast(range.last())));
         return read;
     }
 

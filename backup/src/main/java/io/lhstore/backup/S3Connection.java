@@ -62,7 +62,8 @@ final class S3Connection {
         patience = seconds("LHSTORE_S3_PATIENCE", 300);
         S3ClientBuilder builder = S3Client.builder()
                 // The JDK's own client can't be stopped in the middle of a write.
-                .httpClientBuilder(Apache5HttpClient.builder().socketTimeout(timeout).maxConnections(MOST_CONNECTIONS))
+                .httpClientBuilder(
+                        Apache5HttpClient.builder().socketTimeout(timeout).maxConnections(MOST_CONNECTIONS))
                 .credentialsProvider(this::keys)
                 .region(Region.of(variable("AWS_REGION", "AWS_DEFAULT_REGION").orElse("us-east-1")))
                 .defaultsMode(DefaultsMode.STANDARD)

@@ -1,14 +1,12 @@
 package io.lhstore.backup;
 
-import java.util.PrimitiveIterator;
-import java.util.stream.IntStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.security.MessageDigest;
-import java.util.ArrayDeque;
 import java.util.HexFormat;
 import java.util.Objects;
-import java.util.Queue;
+import java.util.PrimitiveIterator;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**

@@ -158,7 +158,10 @@ class ChainTest {
                 live.remove(key);
                 entry.setDeleted(true);
             } else {
-                live.put(key, entry.setValue(ByteString.copyFromUtf8(timestamp + "/" + i)).build());
+                live.put(
+                        key,
+                        entry.setValue(ByteString.copyFromUtf8(timestamp + "/" + i))
+                                .build());
             }
             changes.put(key, entry.build());
         }

@@ -60,8 +60,7 @@ class PartReaderTest {
                 .build();
         Archive archive = serving(sound, line("wrong"), sound, sound);
 
-        assertThatThrownBy(() -> load(archive, read))
-                .isInstanceOf(DamagedBackupException.class);
+        assertThatThrownBy(() -> load(archive, read)).isInstanceOf(DamagedBackupException.class);
         assertThat(loaded).isEmpty();
         load(archive, read);
         assertThat(loaded).hasSize(1);

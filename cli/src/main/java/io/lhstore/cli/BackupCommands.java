@@ -1,13 +1,13 @@
 package io.lhstore.cli;
 
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-import io.lhstore.bench.ClusterOptions;
 import io.lhstore.backup.LocalBackups;
+import io.lhstore.bench.ClusterOptions;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Backups;
 import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,7 +42,11 @@ final class BackupCommands {
     @Command(
             name = "backup",
             description = "Copy every key at one snapshot to a new or empty place, with checksums, while writes go on.",
-            footer = {"  lhstore backup s3://backups/$(date +%%F)", "  lhstore backup s3://backups/tuesday --since s3://backups/monday", "  lhstore backup /backups/monday"})
+            footer = {
+                "  lhstore backup s3://backups/$(date +%%F)",
+                "  lhstore backup s3://backups/tuesday --since s3://backups/monday",
+                "  lhstore backup /backups/monday"
+            })
     static final class Save extends CopyCommand {
         @Parameters(paramLabel = "PLACE", description = PLACE)
         String place = "";

@@ -1,12 +1,12 @@
 package io.lhstore.cli;
 
-import java.time.temporal.ChronoUnit;
 import io.lhstore.cli.bulk.Progress;
 import io.lhstore.cli.bulk.UnfinishedException;
 import io.lhstore.client.Store;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Backups;
 import java.io.UncheckedIOException;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Option;
 

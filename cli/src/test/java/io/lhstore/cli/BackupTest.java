@@ -85,7 +85,9 @@ class BackupTest {
             Backups.Progress end = save(store, url, () -> cluster.kill(2));
             assertThat(cluster.running(2)).isEmpty();
             assertThat(end.keys()).isEqualTo(saved.size());
-            assertThat(store.admin().holds().list()).map(Holds.Hold::deletionsOnly).containsExactly(true);
+            assertThat(store.admin().holds().list())
+                    .map(Holds.Hold::deletionsOnly)
+                    .containsExactly(true);
         }
         try (LocalCluster cluster = cluster("second", 4, 5);
                 Store store = cluster.builder().connect()) {

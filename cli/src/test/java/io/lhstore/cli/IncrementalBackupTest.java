@@ -1,6 +1,5 @@
 package io.lhstore.cli;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -19,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,7 +37,8 @@ class IncrementalBackupTest {
                         .up(LocalCluster.Options.forTests()
                                 .nodes(3)
                                 .replicas(1)
-                                .buckets(3).set(Map.of("fence-millis", "500"))
+                                .buckets(3)
+                                .set(Map.of("fence-millis", "500"))
                                 .retention(Duration.ofSeconds(1)));
                 Store store = cluster.builder().connect()) {
             Cli cli = new Cli(folder, cluster.addresses());
@@ -62,7 +63,8 @@ class IncrementalBackupTest {
 
             BackupTest.fill(store, 20);
             change(store, first.subList(50, 120), first.subList(140, 160));
-            await().atMost(Duration.ofMinutes(2)).until(() -> store.admin().status().buckets() > 3);
+            await().atMost(Duration.ofMinutes(2))
+                    .until(() -> store.admin().status().buckets() > 3);
             List<Entry> saved = BackupTest.everything(store);
             Backups.Progress third = backups.since(url("b")).save(url("c"));
             assertThat(store.admin().holds().list()).map(Holds.Hold::timestamp).containsExactly(third.timestamp());
@@ -71,7 +73,8 @@ class IncrementalBackupTest {
             cluster.kill(3);
             Files.move(cluster.data(3), folder.resolve("lost"));
             cluster.start(3);
-            assertThat(cli.run("recover", "--lost", "3", "--accept-loss", "--backup", "c").ok())
+            assertThat(cli.run("recover", "--lost", "3", "--accept-loss", "--backup", "c")
+                            .ok())
                     .contains("keys were loaded from the backup");
             assertThat(BackupTest.everything(store)).isEqualTo(saved);
             assertThatThrownBy(() -> backups.since(url("c")).save(url("d"))).hasMessageContaining("before a recovery");
@@ -92,7 +95,9 @@ class IncrementalBackupTest {
 
             assertThat(backups.restore(url("c")).keys()).isEqualTo(saved.size());
             assertThat(BackupTest.everything(store)).isEqualTo(saved);
-            assertThat(store.observers().definitions()).map(Observers.Definition::name).containsExactly("kept");
+            assertThat(store.observers().definitions())
+                    .map(Observers.Definition::name)
+                    .containsExactly("kept");
             try (Snapshot snapshot = store.snapshot()) {
                 assertThat(store.observers().pending(snapshot))
                         .containsExactly(new Observers.Notification("kept", Key.of("kept")));
@@ -127,7 +132,10 @@ class IncrementalBackupTest {
             assertThat(linking.resuming(true).save(url("b")).keys()).isEqualTo(10);
             assertThat(backups.check(url("b")).links()).isEqualTo(2);
 
-            assertThat(backups.since(url("b")).chainingFor(Duration.ZERO).save(url("c")).chain())
+            assertThat(backups.since(url("b"))
+                            .chainingFor(Duration.ZERO)
+                            .save(url("c"))
+                            .chain())
                     .isEmpty();
             assertThat(holds.list()).isEmpty();
 
@@ -156,7 +164,9 @@ class IncrementalBackupTest {
 
     private Path anyPart(String backup) throws IOException {
         try (Stream<Path> files = Files.list(folder.resolve(backup))) {
-            return files.filter(file -> file.toString().endsWith(".keys")).findAny().orElseThrow();
+            return files.filter(file -> file.toString().endsWith(".keys"))
+                    .findAny()
+                    .orElseThrow();
         }
     }
 

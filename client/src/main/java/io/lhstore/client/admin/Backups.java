@@ -1,15 +1,15 @@
 package io.lhstore.client.admin;
 
-import java.time.Duration;
-import java.time.Instant;
-import java.util.Optional;
 import io.lhstore.client.Gap;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.ErrandState;
 import io.lhstore.protocol.wire.KeyGap;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -44,8 +44,8 @@ public final class Backups {
             List<Gap> gaps,
             List<String> warnings,
             boolean repeated,
-int links,
-Optional<Holds.Hold> chain) {}
+            int links,
+            Optional<Holds.Hold> chain) {}
 
     /** Where the work is directed from. */
     public interface Director {
@@ -61,7 +61,12 @@ Optional<Holds.Hold> chain) {}
 
     /** Applications get theirs from {@link Admin#backups}. */
     public Backups(Director director) {
-        this(director, Errand.newBuilder().setBackup(Errand.Backup.newBuilder().setChainMillis(DEFAULT_CHAIN_TIME.toMillis())).build(), progress -> {});
+        this(
+                director,
+                Errand.newBuilder()
+                        .setBackup(Errand.Backup.newBuilder().setChainMillis(DEFAULT_CHAIN_TIME.toMillis()))
+                        .build(),
+                progress -> {});
     }
 
     private Backups(Director director, Errand options, Consumer<Progress> listener) {
@@ -183,6 +188,9 @@ Optional<Holds.Hold> chain) {}
                 Optional.of(state.getChain())
                         .filter(hold -> state.hasChain())
                         .map(hold -> new Holds.Hold(
-                                hold.getName(), hold.getTimestamp(), Instant.ofEpochMilli(hold.getUntilMillis()), true)));
+                                hold.getName(),
+                                hold.getTimestamp(),
+                                Instant.ofEpochMilli(hold.getUntilMillis()),
+                                true)));
     }
 }
