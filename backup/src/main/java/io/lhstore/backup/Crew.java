@@ -15,6 +15,11 @@ interface Crew {
 
     Roll roll();
 
+    /** Those of the workers that answer now. */
+    default List<String> answering(List<String> workers) {
+        return workers;
+    }
+
     ErrandState run(String worker, Errand errand, Consumer<ErrandState> progress)
             throws IOException, SilentNodeException;
 }

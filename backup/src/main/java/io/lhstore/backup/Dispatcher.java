@@ -106,7 +106,7 @@ final class Dispatcher {
             queues.computeIfAbsent(worker, _ -> new ArrayDeque<>()).add(part);
         }
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            List<String> workers = new ArrayList<>(roll.workers());
+            List<String> workers = new ArrayList<>(byNearness ? roll.workers() : crew.answering(roll.workers()));
             workers.removeAll(unfit);
             alone = workers.size() == 1;
             Collections.shuffle(workers);

@@ -15,6 +15,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -174,6 +175,11 @@ public final class NodeErrands {
                         layout.replicas(layout.owner(Long.reverse(position))).getFirst());
                 return Objects.requireNonNull(leader).getAddress();
             });
+        }
+
+        @Override
+        public List<String> answering(List<String> workers) {
+            return store().admin().copying().answering(workers);
         }
 
         @Override

@@ -28,7 +28,7 @@ public final class Copying {
     public static final class SilentNodeException extends Exception {
         private static final long serialVersionUID = 1;
 
-        SilentNodeException(UnavailableException cause) {
+        public SilentNodeException(UnavailableException cause) {
             super(cause.getMessage(), cause);
         }
     }
@@ -128,6 +128,12 @@ public final class Copying {
                 .toList();
     }
 
+    /** Those of the nodes that answer now, or all if none does. With no control group, the table calls lost nodes up. */
+    public List<String> answering(List<String> nodes) {
+        Set<String> answered = cluster.inspect(nodes, Cluster.BRIEF).infos().keySet();
+        return answered.isEmpty() ? nodes : List.copyOf(answered);
+    }
+
     /** Has any node direct the errand. If that one falls silent or is unfit, another goes on from what is done. */
     ErrandState direct(Errand errand, Consumer<ErrandState> progress) {
         Errand timed = errand.hasBackup()
@@ -143,7 +149,8 @@ public final class Copying {
             if (nodes.isEmpty()) {
                 break;
             }
-            String node = nodes.get(Math.floorMod(errand.getId() + takeOvers, nodes.size()));
+            List<String> fit = takeOvers == 0 ? nodes : answering(nodes);
+            String node = fit.get(Math.floorMod(errand.getId() + takeOvers, fit.size()));
             try {
                 ErrandState end = run(node, timed, progress);
                 new Restores(cluster).noteReported(end);
