@@ -7,6 +7,7 @@ import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
+import io.lhstore.client.admin.Sweep;
 import io.lhstore.protocol.Limits;
 import java.io.IOException;
 import java.io.InputStream;
@@ -127,21 +128,38 @@ final class KeyCommands {
 
     @Command(
             name = "delete",
-            description = "Delete one key, whether or not it exists.",
-            footer = "  lhstore delete example.org/ title")
+            description = "Delete one key, whether or not it exists, or all the keys with a prefix.",
+            customSynopsis = {
+                "lhstore delete [OPTIONS] ROW [COLUMN]",
+                "   or: lhstore delete [OPTIONS] [--row-prefix P] [--column-prefix P]"
+            },
+            footer = {
+                "  lhstore delete example.org/ title",
+                "  lhstore delete --row-prefix example.org/ --dry-run",
+                "  lhstore delete --row-prefix example.org/"
+            })
     static final class Delete implements Callable<Integer> {
+        @Parameters(hidden = true)
+        List<String> words = new ArrayList<>();
+
         @Mixin
-        final KeyArguments arguments = new KeyArguments();
+        final SweepOptions keys = new SweepOptions();
 
         @Mixin
         final ClusterOptions cluster = new ClusterOptions();
 
         @Override
         public Integer call() {
-            Key key = arguments.key();
+            if (words.size() > 2 || words.isEmpty() != keys.isGiven()) {
+                throw new BadInputException(
+                        "delete takes either ROW [COLUMN], or a --row-prefix or --column-prefix that is not empty");
+            }
             try (Store store = cluster.connect()) {
+                if (words.isEmpty()) {
+                    return keys.run(store.admin(), Sweep.Task.delete(), "delete", "deleted");
+                }
                 return store.transact(tx -> {
-                    tx.delete(key);
+                    tx.delete(Key.of(words.get(0), words.size() == 2 ? words.get(1) : ""));
                     return Exit.DONE;
                 });
             }

@@ -16,7 +16,8 @@ import picocli.CommandLine.Option;
 @Command(
         name = "observers",
         description = "Show each observer's backlog, its age, its rate and its failing keys.",
-        footer = {"  lhstore observers", "  lhstore observers --drop links"})
+        subcommands = SweepCommands.Backfill.class,
+        footer = {"  lhstore observers", "  lhstore observers --drop links", "  lhstore observers backfill links"})
 final class ObserversCommand implements Callable<Integer> {
     private static final long SAMPLE_MILLIS = 1000;
 

@@ -54,6 +54,10 @@ final class StatusCommand extends AdminCommand {
             printSummary(status);
             printNodes(status.nodes());
             printObservers(status.observers());
+            if (!status.sweeps().isEmpty()) {
+                System.out.println();
+                SweepCommands.print(status.sweeps());
+            }
             printSentences(status.problems());
             printSentences(status.holdups());
             printSentences(status.warnings());

@@ -31,6 +31,9 @@ public interface Coordinator {
     /** Answers a valid request once, without its id. */
     void serve(Request request, Consumer<Response.Builder> answer);
 
+    /** Takes a step of one of the node's own sweeps. */
+    void sweep(SweepStep step);
+
     /** Takes the node's answers, and passes it the requests that have gathered. */
     void exchange(List<Response> answers);
 }

@@ -175,7 +175,7 @@ public final class Layout {
         return header.getHoldsList();
     }
 
-    /** Oldest first. */
+    /** In the order in which they began or, if they have, ended. */
     public List<ClusterJob> jobs() {
         return header.getJobsList();
     }

@@ -144,6 +144,10 @@ final class Validation {
     }
 
     static @Nullable String job(RequestOrBuilder request) {
+        if (request.getAdmin().getJob().getSubmit().hasSweep()) {
+            return SweepPlans.problem(
+                    request.getAdmin().getJob().getSubmit().getSweep().getTask());
+        }
         long timestamp = request.getAdmin().getJob().getSubmit().getRestore().getBackupTimestamp();
         return timestamp == 0 || isTimestamp(timestamp) ? null : "the backup's timestamp is out of range";
     }

@@ -119,7 +119,7 @@ final class Cluster {
     }
 
     void watchRows(Consumer<RowChange> witness) {
-        rowWitness = witness;
+        rowWitness = rowWitness.andThen(witness);
     }
 
     /** The operator keeps the list to join current. */

@@ -103,8 +103,10 @@ final class Recorded {
             ByteString prefix, ByteString from, int pageSize, List<Map.Entry<String, String>> entries) {
         return afterStart(txn.scan(prefix, from, pageSize)).thenCompose(page -> {
             for (Response.Entry entry : page.entries()) {
-                entries.add(Map.entry(
-                        FrameText.key(entry.getKey()), entry.getValue().toStringUtf8()));
+                if (!Sweeping.owns(entry.getKey())) {
+                    entries.add(Map.entry(
+                            FrameText.key(entry.getKey()), entry.getValue().toStringUtf8()));
+                }
             }
             return page.resume().isEmpty()
                     ? CompletableFuture.completedFuture(entries)

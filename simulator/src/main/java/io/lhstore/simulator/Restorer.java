@@ -88,7 +88,12 @@ final class Restorer {
                     ClusterJob job = Restorations.newest(jobs);
                     JobOrder.Builder order = JobOrder.newBuilder().setRound(job == null ? 0 : job.getRound());
                     if (job == null || job.getCommand() != wanted.getCommand()) {
-                        return RestoreCarrier.order(client, order.setSubmit(wanted));
+                        long newest = jobs.stream()
+                                .mapToLong(ClusterJob::getRound)
+                                .max()
+                                .orElse(0);
+                        return RestoreCarrier.order(
+                                client, order.setRound(newest).setSubmit(wanted));
                     } else if (job.getState() != ClusterJob.State.RUNNING) {
                         world.count("restores " + job.getState().name().toLowerCase(Locale.ROOT), 1);
                         over[0] = true;

@@ -36,6 +36,7 @@ public final class Simulation {
     private static final long PATIENCE_PER_BUCKET = SECOND;
 
     private static final double RESTORE_SHARE = 0.25;
+    private static final double SWEEP_SHARE = 0.3;
 
     /** Two runs of a seed have the same digest. */
     public record Result(long seed, @Nullable Throwable failure, long digest, Map<String, Long> counts) {}
@@ -112,6 +113,10 @@ public final class Simulation {
                 scenario.observed() ? Optional.of(new Observing(cluster, scenario)) : Optional.empty();
         observing.ifPresent(Observing::start);
         Optional<Restorer> restorer = restores() ? Optional.of(workload.restore()) : Optional.empty();
+        Optional<Sweeping> sweeping = restorer.isEmpty() && dice.chance(SWEEP_SHARE)
+                ? Optional.of(new Sweeping(cluster, scenario))
+                : Optional.empty();
+        sweeping.ifPresent(Sweeping::start);
         nemesis.start();
         Operator operator = new Operator(cluster, scenario);
         operator.start();
@@ -122,6 +127,7 @@ public final class Simulation {
             world.run(10 * SECOND);
         }
         workload.stop();
+        sweeping.ifPresent(Sweeping::calmDown);
         world.after(8 * SECOND, operator::keepRemovingTheDead);
 
         restorer.ifPresent(running -> world.await(PATIENCE, running::unfinished));
@@ -130,9 +136,11 @@ public final class Simulation {
         if (nemesis.mayHaveCostAMajority() && waitsForALostMajority()) {
             world.count("runs that lost a majority", 1);
             recover();
+            sweeping.ifPresent(Sweeping::awaitEnd);
             cluster.hosts().forEach(Host::retire);
             return;
         }
+        sweeping.ifPresent(Sweeping::awaitEnd);
         observing.ifPresent(Observing::awaitIdle);
         // Before the audit, which would resolve the locks that it met.
         awaitRest();
@@ -143,6 +151,7 @@ public final class Simulation {
         workload.check();
 
         observing.ifPresent(Observing::check);
+        sweeping.ifPresent(Sweeping::check);
         world.count("reads checked", workload.readsChecked());
         world.count("buckets at the end", cluster.layout.buckets());
         cluster.hosts().forEach(Host::retire);

@@ -142,6 +142,10 @@ public final class Admin {
         return new Backups(copying()::direct);
     }
 
+    public Sweeps sweeps() {
+        return new Sweeps(cluster);
+    }
+
     public Restores restores() {
         return new Restores(cluster);
     }

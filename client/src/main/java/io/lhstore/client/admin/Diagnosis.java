@@ -5,6 +5,7 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.RecoveryPlans;
+import io.lhstore.protocol.SweepPlans;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Placement;
@@ -130,6 +131,10 @@ final class Diagnosis {
                         counters.getOrDefault("forwards_refused_third", 0L)),
                 nodes,
                 observers,
+                layout.jobs().stream()
+                        .filter(SweepPlans::isRunning)
+                        .map(Sweep::of)
+                        .toList(),
                 problems,
                 holdups(),
                 warnings(),

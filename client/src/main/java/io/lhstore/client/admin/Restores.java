@@ -2,19 +2,16 @@ package io.lhstore.client.admin;
 
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.UnavailableException;
-import io.lhstore.client.driver.Driver;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RangeSet;
 import io.lhstore.protocol.Restorations;
-import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
 import io.lhstore.protocol.wire.ErrandState;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.Placement;
-import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.RestorePlan;
 import java.security.SecureRandom;
 import java.util.List;
@@ -28,12 +25,12 @@ import java.util.stream.Collectors;
  * restores. All but {@link #awaiting} needs the admin certificate under TLS.
  */
 public final class Restores {
-    private static final int LONGEST_POLL_MILLIS = 250;
-
     private final Cluster cluster;
+    private final Jobs jobs;
 
     Restores(Cluster cluster) {
         this.cluster = cluster;
+        jobs = new Jobs(cluster);
     }
 
     /**
@@ -111,9 +108,9 @@ public final class Restores {
 
     /** Has the cluster record the job, or joins the same one if that runs. */
     public ClusterJob submit(ClusterJob wanted) {
-        List<ClusterJob> jobs = order(JobOrder.newBuilder());
+        List<ClusterJob> all = order(JobOrder.newBuilder());
         while (true) {
-            ClusterJob running = Restorations.running(jobs);
+            ClusterJob running = Restorations.running(all);
             if (running != null) {
                 ClusterJob joined = order(running, JobOrder.newBuilder().setJoin(wanted));
                 if (Restorations.isSame(joined.getRestore(), wanted.getRestore())
@@ -121,10 +118,10 @@ public final class Restores {
                     return joined;
                 }
             }
-            long newest = jobs.stream().mapToLong(ClusterJob::getRound).max().orElse(0);
+            long newest = all.stream().mapToLong(ClusterJob::getRound).max().orElse(0);
             JobOrder.Builder order = JobOrder.newBuilder().setRound(newest);
-            jobs = order(running == null ? order.setSubmit(wanted) : order);
-            ClusterJob made = Restorations.newest(jobs);
+            all = order(running == null ? order.setSubmit(wanted) : order);
+            ClusterJob made = Restorations.newest(all);
             if (made != null && made.getId() > newest && made.getCommand() == wanted.getCommand()) {
                 return made;
             }
@@ -133,14 +130,7 @@ public final class Restores {
 
     /** Gives the job as it has ended. Until then, the listener hears how it stands several times a second. */
     public ClusterJob await(ClusterJob job, Consumer<ClusterJob> listener) {
-        ClusterJob now = job;
-        for (long waited = 0; now.getState() == State.RUNNING; now = order(now, JobOrder.newBuilder())) {
-            listener.accept(now);
-            long pause = Math.min(20 + waited / 8, LONGEST_POLL_MILLIS);
-            Cluster.pause(pause);
-            waited += pause;
-        }
-        return now;
+        return jobs.await(job, listener);
     }
 
     public static void requireDone(ClusterJob ended) {
@@ -152,16 +142,11 @@ public final class Restores {
 
     /** Gives the job as it is after the order, which does nothing if the job has ended or started over. */
     public ClusterJob order(ClusterJob job, JobOrder.Builder order) {
-        return order(order.setRound(job.getRound())).stream()
-                .filter(now -> now.getId() == job.getId())
-                .findFirst()
-                .orElseThrow(() -> new RefusedException("the cluster has no record of that restore any more"));
+        return jobs.order(job, order);
     }
 
     public List<ClusterJob> order(JobOrder.Builder order) {
-        Request.Builder request =
-                Request.newBuilder().setAdmin(AdminRequest.newBuilder().setJob(order));
-        return Driver.join(cluster.ask(null, request)).getJobsList();
+        return jobs.order(order);
     }
 
     /** The command itself says so, since a node may finish the errand of one that has died. */

@@ -16,6 +16,7 @@ import java.util.Map;
  * @param zonesMayFail the same for whole zones
  * @param oracleLeader a node id, or 0
  * @param controlLeader a node id, or 0
+ * @param sweeps those that run, expiry rules included
  * @param problems what is wrong and what to do, in plain words
  * @param holdups the background work that stands still (clean-up, splits, repair, a drain), each with its cause
  * @param warnings what will become a problem unless somebody acts: certificates that expire within 30 days
@@ -41,6 +42,7 @@ public record Status(
         Forwards forwards,
         List<Node> nodes,
         List<ObserverHealth> observers,
+        List<Sweep> sweeps,
         List<String> problems,
         List<String> holdups,
         List<String> warnings,

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,7 @@ final class Commit {
     private CompletableFuture<Void> cleanUp = CompletableFuture.completedFuture(null);
     private long deadline;
     private int refused = -1;
+    private LongSupplier latest = () -> Long.MAX_VALUE;
 
     /** No key that is locked so far was read at a higher snapshot. */
     private long highestRead;
@@ -174,6 +176,12 @@ final class Commit {
         return lock(keys(), this::commitPrimary).thenApply(this::commitSecondaries);
     }
 
+    /** Like {@link #run}, but it is rolled back rather than commit above the timestamp that is the latest by then. */
+    CompletableFuture<Long> runUpTo(LongSupplier latest) {
+        this.latest = latest;
+        return run();
+    }
+
     /** Like {@link #run}, but asks a node first. Without a clear answer, this becomes one more copy of the commit. */
     CompletableFuture<Long> handOver() {
         return engine.delegation.commit(start, writes, deadline).thenCompose(answer -> {
@@ -281,6 +289,9 @@ final class Commit {
     private void decide(Request.Commit.Builder decision, @Nullable Throwable failure) {
         if (failure != null) {
             abort(writes.size(), failure);
+            return;
+        } else if (decision.getCommit() > latest.getAsLong()) {
+            abort(writes.size(), new ConflictException("rolled back: it came too late"));
             return;
         }
         engine.calls.start(

@@ -9,6 +9,7 @@ import io.lhstore.client.StoreException;
 import io.lhstore.protocol.Coordinator;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.SweepStep;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.Coordinated;
 import io.lhstore.protocol.wire.Frame;
@@ -33,6 +34,7 @@ public final class EngineCoordinator implements Coordinator {
     private static final int LONGEST_MILLIS = 30_000;
 
     private final Engine engine;
+    private final SweepSteps sweepSteps;
     private final Room room;
     private long heldKeys;
     private long heldBytes;
@@ -52,6 +54,7 @@ public final class EngineCoordinator implements Coordinator {
             public void close(String address) {}
         });
         engine.leaveRoutingTo(NODE);
+        sweepSteps = new SweepSteps(engine);
     }
 
     @Override
@@ -89,6 +92,12 @@ public final class EngineCoordinator implements Coordinator {
             heldBytes -= bytes;
             bug = failure != null ? failure : bug;
         });
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public void sweep(SweepStep step) {
+        sweepSteps.take(step).whenComplete((ended, failure) -> bug = failure != null ? failure : bug);
     }
 
     /** Completes when the request's memory is free again. */

@@ -31,6 +31,11 @@ public final class Writes {
         write(key, Optional.empty());
     }
 
+    /** Writes what the key once had, in the form that is stored. */
+    void copy(ByteString key, Optional<ByteString> stored) {
+        write(key, stored);
+    }
+
     /** Puts the values in the form that is sent. The limits applied to them as they were given. */
     public void encode(UnaryOperator<ByteString> encoding) {
         values.replaceAll((key, value) -> value.map(encoding));

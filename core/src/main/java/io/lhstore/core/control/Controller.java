@@ -79,7 +79,7 @@ public final class Controller {
         balancer = new Balancer(plan, ring, placer, splitter, tolerance);
         leaderBalancer = new LeaderBalancer(plan, ring, placer, splitter, tolerance);
         catalog = new ObserverCatalog(layout);
-        jobs = new Jobs(layout, catalog);
+        jobs = new Jobs(layout, catalog, new SweepPasses(layout, catalog, safePoint::fence, () -> now));
         retirement = new Retirement(plan, roster);
         slowNodes = new SlowNodes(roster, settings);
         reconfiguration = new Reconfiguration(layout.parameters());
@@ -94,8 +94,8 @@ public final class Controller {
         if (!tooOld && roster.hear(report, now)) {
             slowNodes.hear(roster.get(report.getMember().getId()), report.getVitals());
             collectable = report.getCollectable() != 0 ? report.getCollectable() : collectable;
+            jobs.hear(report);
             for (GroupFact fact : report.getGroupsList()) {
-                jobs.hear(fact);
                 if (fact.getGroup() == Groups.ORACLE) {
                     oracleHeardAt = now;
                 }
@@ -172,7 +172,7 @@ public final class Controller {
             nextBalance = now + 2 * passMillis;
             place();
         }
-        safePoint.hearCollectable(holds.limit(collectable));
+        safePoint.hearCollectable(jobs.limit(holds.limit(collectable)));
         safePoint.advance(plan, now);
         holdups.review(isOracleSilent());
         return delta();

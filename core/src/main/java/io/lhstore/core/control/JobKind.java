@@ -2,24 +2,31 @@ package io.lhstore.core.control;
 
 import io.lhstore.core.runtime.PeerContext.Question;
 import io.lhstore.protocol.wire.ClusterJob;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** What the control group's leader does for one kind of job. One of each kind runs at a time. */
+/** What the control group's leader does for one kind of job. */
 interface JobKind {
-    /** Returns why the job can't begin, or null. */
+    /** Whether only one of two such jobs may run at a time. */
+    boolean areRivals(ClusterJob.Builder one, ClusterJob.Builder other);
+
+    /** Returns why the job can't begin beside the others of its kind, or null. */
     @Nullable
-    String admit(ClusterJob.Builder job);
+    String admit(ClusterJob.Builder job, List<ClusterJob.Builder> running);
 
     /** Returns why the wanted job is not the one that runs, or null. It may tell that one where its input is now. */
-    @Nullable
-    String join(ClusterJob.Builder running, ClusterJob wanted);
+    default @Nullable String join(ClusterJob.Builder running, ClusterJob wanted) {
+        return null;
+    }
 
     /** Whether it waits for its carrier. */
-    boolean hasWork(ClusterJob.Builder job);
+    default boolean hasWork(ClusterJob.Builder job) {
+        return false;
+    }
 
     /** Its carrier has done all the work. */
-    void finish(ClusterJob.Builder job);
+    default void finish(ClusterJob.Builder job) {}
 
     /** It is to end as failed or, without a failure, as abandoned. Returns why it can't, or null. */
     @Nullable

@@ -3,15 +3,20 @@ package io.lhstore.core.control;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.runtime.PeerContext.Question;
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.SweepPlans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
-import io.lhstore.protocol.wire.GroupFact;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.JobProgress;
 import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.Report;
+import io.lhstore.protocol.wire.SweepTask;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,14 +24,16 @@ import org.jspecify.annotations.Nullable;
  * on, and ignores what comes late. What a job does is up to its {@link JobKind}.
  */
 final class Jobs {
-    /** Every delta of the table carries them. */
+    /** Of each kind. Every delta of the table carries them. */
     private static final int ENDED_KEPT = 4;
 
     private final Layout layout;
     private final RestorePhases restore;
+    private final SweepPasses sweep;
     private final List<ClusterJob.Builder> jobs = new ArrayList<>();
 
-    Jobs(Layout layout, ObserverCatalog catalog) {
+    Jobs(Layout layout, ObserverCatalog catalog, SweepPasses sweep) {
+        this.sweep = sweep;
         this.layout = layout;
         restore = new RestorePhases(catalog);
         layout.jobs().forEach(job -> jobs.add(job.toBuilder()));
@@ -36,8 +43,18 @@ final class Jobs {
         return jobs.stream().map(ClusterJob.Builder::build).toList();
     }
 
-    void hear(GroupFact fact) {
-        restore.hear(fact);
+    void hear(Report report) {
+        report.getGroupsList().forEach(restore::hear);
+        sweep.hear(report);
+    }
+
+    /** The fence may rise this far: a rewind reads an old snapshot. */
+    long limit(long collectable) {
+        return jobs.stream()
+                .filter(job ->
+                        SweepPlans.isRunning(job) && job.getSweep().getTask().getAction() == SweepTask.Action.REWIND)
+                .mapToLong(job -> job.getSweep().getTask().getTo())
+                .reduce(collectable, Math::min);
     }
 
     /** Returns why not, or null. An order about a round that is over is no error: its sender sees that in the answer. */
@@ -60,16 +77,19 @@ final class Jobs {
         if (wanted.getPlanCase() == ClusterJob.PlanCase.PLAN_NOT_SET) {
             return "this node does not know that kind of job";
         }
-        if (jobs.stream()
-                .anyMatch(job -> job.getState() == State.RUNNING && kind(job).equals(kind(wanted)))) {
+        JobKind kind = kind(wanted);
+        Map<Boolean, List<ClusterJob.Builder>> byRunning = jobs.stream()
+                .filter(job -> job.getPlanCase() == wanted.getPlanCase())
+                .collect(Collectors.partitioningBy(job -> job.getState() == State.RUNNING));
+        List<ClusterJob.Builder> running = Objects.requireNonNull(byRunning.get(true));
+        if (running.stream().anyMatch(job -> kind.areRivals(job, wanted))) {
             return null;
         }
-        String objection = kind(wanted).admit(wanted);
+        String objection = kind.admit(wanted, running);
         if (objection == null) {
             long id = nextRound();
             jobs.add(wanted.setId(id).setRound(id).setState(State.RUNNING));
-            List<ClusterJob.Builder> ended =
-                    jobs.stream().filter(job -> job.getState() != State.RUNNING).toList();
+            List<ClusterJob.Builder> ended = Objects.requireNonNull(byRunning.get(false));
             ended.subList(0, Math.max(0, ended.size() - ENDED_KEPT))
                     .forEach(old -> jobs.removeIf(job -> job.getId() == old.getId()));
         }
@@ -131,13 +151,17 @@ final class Jobs {
 
     /** To be called every tick. */
     void review(Consumer<Question> ask) {
-        for (ClusterJob.Builder job : jobs) {
-            String spoiled = job.getState() == State.RUNNING ? kind(job).review(job, ask) : null;
+        for (ClusterJob.Builder job :
+                jobs.stream().filter(job -> job.getState() == State.RUNNING).toList()) {
+            String spoiled = kind(job).review(job, ask);
             if (spoiled != null) {
                 startOver(job, spoiled);
             }
             if (job.getState() != State.RUNNING) {
                 job.clearCarrier().clearTrouble().getProgressBuilder().clearCheckpoint();
+                // So its record is the last to go, however long ago it began.
+                jobs.removeIf(other -> other.getId() == job.getId());
+                jobs.add(job);
             } else if (job.getAttended() || !kind(job).hasWork(job)) {
                 job.clearCarrier();
             } else if (!mayCarry(layout.member(job.getCarrier()))) {
@@ -172,6 +196,7 @@ final class Jobs {
     private JobKind kind(ClusterJob.Builder job) {
         return switch (job.getPlanCase()) {
             case RESTORE -> restore;
+            case SWEEP -> sweep;
             case PLAN_NOT_SET -> throw new IllegalStateException("job " + job.getId() + " has no plan");
         };
     }

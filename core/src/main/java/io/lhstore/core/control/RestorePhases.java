@@ -60,7 +60,12 @@ final class RestorePhases implements JobKind {
     }
 
     @Override
-    public @Nullable String admit(ClusterJob.Builder job) {
+    public boolean areRivals(ClusterJob.Builder one, ClusterJob.Builder other) {
+        return true;
+    }
+
+    @Override
+    public @Nullable String admit(ClusterJob.Builder job, List<ClusterJob.Builder> running) {
         RestorePlan.Builder plan = job.getRestoreBuilder().clearPhase().clearTimestamp();
         List<ObserverDefinition> wanted = List.copyOf(plan.getObserversList());
         plan.clearObservers();

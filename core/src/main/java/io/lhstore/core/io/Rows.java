@@ -26,10 +26,12 @@ public interface Rows {
      * Asks for a page of {@link #changes}. The other parts are as for {@link #scan}.
      *
      * @param since 0 asks for every live key
+     * @param until if not 0, a key whose version committed at this or later is left out
      * @param keysOnly values come empty, and large ones are not read
      */
     record Query(
             long since,
+            long until,
             long before,
             ByteString from,
             ByteString prefix,
@@ -40,7 +42,7 @@ public interface Rows {
             Predicate<ByteString> wanted) {
         /** Whether a key belongs in the page, given its newest version below {@link #before}. */
         public boolean takes(long commit, boolean isDeletion) {
-            return since == 0 ? !isDeletion : commit >= since;
+            return (since == 0 ? !isDeletion : commit >= since) && (until == 0 || commit < until);
         }
     }
 
@@ -119,7 +121,7 @@ public interface Rows {
             int limit,
             int bytes,
             Predicate<ByteString> wanted) {
-        return changes(new Query(0, before, from, prefix, lastPosition, limit, bytes, false, wanted));
+        return changes(new Query(0, 0, before, from, prefix, lastPosition, limit, bytes, false, wanted));
     }
 
     /** A scan of the keys whose version committed at {@code since} or later, deletions included. */

@@ -20,6 +20,7 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Messages;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.core.sweep.Sweeper;
 import io.lhstore.core.txn.BucketServices;
 import io.lhstore.protocol.Coordinator;
 import io.lhstore.protocol.Groups;
@@ -49,6 +50,7 @@ public final class Node {
     private final Admission admission;
     private final Router router;
     private final Coordination coordination;
+    private final Sweeper sweeper;
     private final Membership membership;
     private final Compatibility compatibility;
     private final Succession succession;
@@ -81,10 +83,11 @@ public final class Node {
         Directory directory = new Directory(context, replicas);
         router = new Router(context, replicas, directory, admission);
         coordination = new Coordination(context, router, directory, admission);
+        sweeper = new Sweeper(context, replicas, coordination, admission, bucketServices);
         membership = new Membership(self, seeds, context, replicas);
         succession = new Succession(context, membership, environment.network());
         starts = new Starts(context, environment.network());
-        reporter = new Reporter(context, replicas, membership, directory, router);
+        reporter = new Reporter(context, replicas, membership, directory, router, sweeper);
         checkpoints = new Checkpoints(context, environment, replicas, membership, starts, highWater);
         upkeep = new Upkeep(context, replicas, environment.log());
         lockMemory = new LockMemory(context, replicas);
@@ -100,7 +103,7 @@ public final class Node {
         context.surroundings = surroundings;
     }
 
-    /** Without one, thin clients are refused. */
+    /** Without one, thin clients are refused, and it must get no sweep. */
     public void coordinateWith(Coordinator.Factory factory) {
         coordination.use(factory);
     }
@@ -168,6 +171,7 @@ public final class Node {
             coordination.tick();
             bucketServices.tick();
             dispatcher.tick();
+            sweeper.tick();
             reporter.tick();
             succession.tick();
             highWater.tick();

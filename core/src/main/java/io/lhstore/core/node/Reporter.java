@@ -11,6 +11,7 @@ import io.lhstore.core.routing.Router;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.sweep.Sweeper;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Restorations;
@@ -45,6 +46,7 @@ final class Reporter {
     private final Membership membership;
     private final Directory directory;
     private final Router router;
+    private final Sweeper sweeper;
     private final Probes probes;
     private final Period period;
     private final Map<Integer, GroupFact> told = new HashMap<>();
@@ -54,12 +56,19 @@ final class Reporter {
     private int unanswered;
     private boolean oracleSilent;
 
-    Reporter(Context context, Replicas replicas, Membership membership, Directory directory, Router router) {
+    Reporter(
+            Context context,
+            Replicas replicas,
+            Membership membership,
+            Directory directory,
+            Router router,
+            Sweeper sweeper) {
         this.context = context;
         this.replicas = replicas;
         this.membership = membership;
         this.directory = directory;
         this.router = router;
+        this.sweeper = sweeper;
         probes = new Probes(context, replicas);
         period = context.every(Setting.REPORT_MILLIS);
     }
@@ -176,6 +185,7 @@ final class Reporter {
             if (directive.getTerm() != controlTerm) {
                 controlTerm = directive.getTerm();
                 told.clear();
+                sweeper.tellAgain();
             }
         }
         Table table = directive.hasTable() ? membership.tables.receive(directive.getTable()) : null;
@@ -233,6 +243,7 @@ final class Reporter {
                 report.addGroups(fact);
             }
         }
+        sweeper.report(report);
         return report.build();
     }
 

@@ -83,6 +83,7 @@ public final class HighWater {
         }
         for (ClusterJob job : context.layout.jobs()) {
             highest = Math.max(highest, job.getRestore().getTimestamp());
+            highest = Math.max(highest, job.getSweep().getLease());
         }
         for (Replica replica : replicas.all()) {
             highest = Math.max(highest, stored(replica));

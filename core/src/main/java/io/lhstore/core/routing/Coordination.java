@@ -6,6 +6,7 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Coordinator;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Operation;
+import io.lhstore.protocol.SweepStep;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.Coordinated;
 import io.lhstore.protocol.wire.Impairment;
@@ -18,6 +19,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -95,11 +97,20 @@ public final class Coordination {
         } else {
             context.count(
                     request.getCoordinate().hasCommit() ? Counter.COORDINATED_COMMITS : Counter.COORDINATED_STEPS);
-            Run current = current();
-            run = current != null ? current : new Run(factory);
-            run.served = true;
-            run.coordinator.serve(request, reply);
+            engage(factory).serve(request, reply);
         }
+    }
+
+    /** A step that a recovery cuts short never ends. */
+    public void sweep(SweepStep step) {
+        engage(Objects.requireNonNull(factory)).sweep(step);
+    }
+
+    private Coordinator engage(Coordinator.Factory factory) {
+        Run current = current();
+        run = current != null ? current : new Run(factory);
+        run.served = true;
+        return run.coordinator;
     }
 
     private Response.@Nullable Builder answerAtOnce(Request request) {

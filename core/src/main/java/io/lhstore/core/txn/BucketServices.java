@@ -38,6 +38,16 @@ public final class BucketServices {
         bulk.tick();
     }
 
+    /** Whether transactions run here, so that bulk work keeps to its share of the time. */
+    public boolean isYielding() {
+        return bulk.isYielding();
+    }
+
+    /** So many reads or prewrites are bulk work themselves, and no reason to yield. */
+    public void discount(int requests) {
+        bulk.discount(requests);
+    }
+
     public Service open(Bucket bucket, Tenure tenure) {
         return new BucketService(bucket, tenure, this);
     }

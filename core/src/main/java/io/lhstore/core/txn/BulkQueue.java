@@ -3,6 +3,7 @@ package io.lhstore.core.txn;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.TimeShare;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import java.util.ArrayDeque;
@@ -26,13 +27,12 @@ final class BulkQueue {
 
     private final Context context;
     private final Queue<Waiting> waiting = new ArrayDeque<>();
+    private final TimeShare share = new TimeShare();
     private int running;
     private long windowStart;
     private long operationsBefore;
+    private long ownRequests;
     private boolean yielding;
-
-    /** In hundredths of a tick: by how much the work is ahead of its share. */
-    private long ahead;
 
     BulkQueue(Context context) {
         this.context = context;
@@ -58,15 +58,17 @@ final class BulkQueue {
         startWaiting();
     }
 
-    /** The clock is too coarse to time a page, so each tick samples whether one is being worked on. */
+    void discount(int requests) {
+        ownRequests += requests;
+    }
+
     void tick() {
-        long share = Math.clamp(context.settings.get(Setting.BULK_PERCENT), 1, 100);
-        ahead = isYielding() ? Math.clamp(ahead + (running > 0 ? 100 : 0) - share, 0, 1000) : 0;
+        share.tick(isYielding(), running > 0, (double) context.settings.get(Setting.BULK_PERCENT));
         startWaiting();
     }
 
     private void startWaiting() {
-        while (!waiting.isEmpty() && ahead == 0 && running < (isYielding() ? 1 : IDLE_SLOTS)) {
+        while (!waiting.isEmpty() && !share.isUsedUp() && running < (isYielding() ? 1 : IDLE_SLOTS)) {
             Waiting next = waiting.remove();
             if (!next.call.isAnswered()) {
                 running++;
@@ -75,10 +77,11 @@ final class BulkQueue {
         }
     }
 
-    private boolean isYielding() {
+    boolean isYielding() {
         long elapsed = context.now() - windowStart;
         if (elapsed >= WINDOW_MILLIS) {
-            long operations = context.counters.get(Counter.READS) + context.counters.get(Counter.PREWRITES);
+            long operations =
+                    context.counters.get(Counter.READS) + context.counters.get(Counter.PREWRITES) - ownRequests;
             yielding = (operations - operationsBefore) * WINDOW_MILLIS > FEW * elapsed;
             operationsBefore = operations;
             windowStart = context.now();

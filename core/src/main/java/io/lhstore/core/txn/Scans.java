@@ -181,6 +181,7 @@ public final class Scans {
         Request.Scan changes = request.getChanges();
         Rows.Page page = rows.changes(new Rows.Query(
                 changes.getSince(),
+                changes.getFilter().getWrittenBefore(),
                 request.getTimestamp(),
                 request.getKey(),
                 scan.getPrefix(),

@@ -1,0 +1,62 @@
+package io.lhstore.cli;
+
+import io.lhstore.client.admin.Admin;
+import io.lhstore.client.admin.Sweep;
+import io.lhstore.client.admin.Sweeps;
+import io.lhstore.protocol.Timestamps;
+import java.time.Duration;
+import java.time.Instant;
+import picocli.CommandLine.Option;
+
+/** Which keys a sweep acts on, and how its command waits for it. */
+final class SweepOptions {
+    private static final long REPORT_NANOS = Duration.ofSeconds(2).toNanos();
+
+    @Option(names = "--row-prefix", paramLabel = "P", description = "Only rows that start so.")
+    String rowPrefix = "";
+
+    @Option(names = "--column-prefix", paramLabel = "P", description = "Only columns that start so.")
+    String columnPrefix = "";
+
+    @Option(names = "--dry-run", description = "Only count the keys, and change nothing.")
+    boolean dryRun;
+
+    private long reportedAt;
+
+    boolean isGiven() {
+        return dryRun || !rowPrefix.isEmpty() || !columnPrefix.isEmpty();
+    }
+
+    Sweep.Task narrow(Sweep.Task task) {
+        Sweep.Task narrowed = task.rowPrefix(rowPrefix).columnPrefix(columnPrefix);
+        return dryRun ? narrowed.dryRun() : narrowed;
+    }
+
+    /** Starts or joins the sweep, and waits for its end. The verbs say what it would do to the keys, or has done. */
+    int run(Admin admin, Sweep.Task task, String verb, String pastTense) {
+        long began = System.nanoTime();
+        reportedAt = began;
+        Sweeps sweeps = admin.sweeps();
+        Sweep started = sweeps.start(narrow(task));
+        if (started.timestamp() != 0) {
+            System.err.printf(
+                    "joined sweep %d, which leaves the keys that were written after %s%n",
+                    started.id(), Instant.ofEpochMilli(Timestamps.millis(started.timestamp())));
+        }
+        long keys = sweeps.await(started.id(), this::report).keys();
+        System.out.printf(
+                "%s %,d %s%s%n",
+                dryRun ? "would " + verb : pastTense,
+                keys,
+                keys == 1 ? "key" : "keys",
+                dryRun ? "" : " in %.1f s".formatted((System.nanoTime() - began) / 1e9));
+        return Exit.DONE;
+    }
+
+    private void report(Sweep sweep) {
+        if (System.nanoTime() - reportedAt >= REPORT_NANOS) {
+            reportedAt = System.nanoTime();
+            System.err.printf("sweep %d: %d%% done, %,d keys ...%n", sweep.id(), sweep.percent(), sweep.keys());
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package io.lhstore.client.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.SweepPlan;
+import io.lhstore.protocol.wire.SweepTask;
+import io.lhstore.protocol.wire.SweepTask.Action;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * How one of the cluster's {@link Sweeps} stands.
+ *
+ * @param task what it does, in the words of its command
+ * @param timestamp when it began, or a rule's last pass did; 0 until then. It touches no key that was written since.
+ * @param percent of the hash space that is done
+ * @param keys that it has acted on, or in a dry run would. What a node did just before it crashed may be left out.
+ * @param failure why it has failed, or empty
+ */
+public record Sweep(long id, String task, State state, long timestamp, int percent, long keys, String failure) {
+    /** Where a sweep is in its life. */
+    public enum State {
+        RUNNING,
+        /** An expiry rule between two passes. */
+        WAITING,
+        STOPPING,
+        DONE,
+        STOPPED,
+        FAILED
+    }
+
+    /** What a sweep is to do. One of its two prefixes must not be empty. */
+    public static final class Task {
+        final SweepTask wire;
+
+        Task(SweepTask.Builder wire) {
+            this.wire = wire.build();
+        }
+
+        /** Deletes the keys. */
+        public static Task delete() {
+            return new Task(SweepTask.newBuilder().setAction(Action.DELETE));
+        }
+
+        /** Puts the keys back as the snapshot at that timestamp has them, which must still be readable. */
+        public static Task rewind(long timestamp) {
+            return new Task(SweepTask.newBuilder().setAction(Action.REWIND).setTo(timestamp));
+        }
+
+        /** A rule that goes on deleting the keys that were last written longer ago. It replaces any of that name. */
+        public static Task expire(String name, Duration after) {
+            return new Task(SweepTask.newBuilder()
+                    .setAction(Action.EXPIRE)
+                    .setName(name)
+                    .setAfterMillis(TimeUnit.MILLISECONDS.convert(after)));
+        }
+
+        /** Notifies the observer of each key of its columns. It needs no prefix, unless only triggers notify it. */
+        public static Task backfill(String observer) {
+            return new Task(SweepTask.newBuilder().setAction(Action.BACKFILL).setName(observer));
+        }
+
+        public Task rowPrefix(byte[] prefix) {
+            return new Task(wire.toBuilder().setRowPrefix(ByteString.copyFrom(prefix)));
+        }
+
+        public Task rowPrefix(String prefix) {
+            return rowPrefix(prefix.getBytes(UTF_8));
+        }
+
+        public Task columnPrefix(byte[] prefix) {
+            return new Task(wire.toBuilder().setColumnPrefix(ByteString.copyFrom(prefix)));
+        }
+
+        public Task columnPrefix(String prefix) {
+            return columnPrefix(prefix.getBytes(UTF_8));
+        }
+
+        /** Only counts the keys, once. */
+        public Task dryRun() {
+            return new Task(wire.toBuilder().setDryRun(true));
+        }
+
+        @Override
+        public String toString() {
+            String command = switch (wire.getAction()) {
+                case DELETE -> "delete";
+                case REWIND -> "rewind --to " + wire.getTo();
+                case EXPIRE ->
+                    "expire set " + wire.getName() + " --after " + format(Duration.ofMillis(wire.getAfterMillis()));
+                case BACKFILL -> "observers backfill " + wire.getName();
+                case NONE, UNRECOGNIZED -> "unknown";
+            };
+            return command
+                    + option("row", wire.getRowPrefix())
+                    + option("column", wire.getColumnPrefix())
+                    + (wire.getDryRun() ? " --dry-run" : "");
+        }
+
+        private static String option(String part, ByteString prefix) {
+            return prefix.isEmpty() ? "" : " --" + part + "-prefix \"" + prefix.toStringUtf8() + "\"";
+        }
+    }
+
+    /** As {@code --after} takes it, in the largest unit that it is a whole number of. */
+    public static String format(Duration time) {
+        long[] units = {86_400_000, 3_600_000, 60_000, 1000};
+        for (int i = 0; i < units.length; i++) {
+            if (time.toMillis() % units[i] == 0) {
+                return time.toMillis() / units[i] + "dhms".substring(i, i + 1);
+            }
+        }
+        return time.toMillis() + "ms";
+    }
+
+    static Sweep of(ClusterJob job) {
+        SweepPlan plan = job.getSweep();
+        State state = switch (job.getState()) {
+            case DONE -> State.DONE;
+            case ABANDONED -> State.STOPPED;
+            case FAILED, UNRECOGNIZED -> State.FAILED;
+            case RUNNING ->
+                switch (plan.getStage()) {
+                    case STARTING, SWEEPING -> State.RUNNING;
+                    case RESTING -> State.WAITING;
+                    case STOPPING, UNRECOGNIZED -> State.STOPPING;
+                };
+        };
+        return new Sweep(
+                job.getId(),
+                new Task(plan.getTask().toBuilder()).toString(),
+                state,
+                plan.getTimestamp(),
+                plan.getPosition() == -1 ? 100 : (int) (((plan.getPosition() >>> 32) * 100) >>> 32),
+                job.getProgress().getKeys(),
+                job.getFailure());
+    }
+}

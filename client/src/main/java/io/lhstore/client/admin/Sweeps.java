@@ -1,0 +1,196 @@
+package io.lhstore.client.admin;
+
+import io.lhstore.client.RefusedException;
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.Operation;
+import io.lhstore.protocol.SweepPlans;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.JobOrder;
+import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.SweepPlan;
+import io.lhstore.protocol.wire.SweepTask;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Jobs in which the nodes go through the keys that match, and act on each by ordinary transactions. A sweep goes on
+ * through any crash, the caller's too, and touches no key that is written after it has begun. Under TLS, all calls need
+ * the admin certificate.
+ *
+ * <pre>{@code
+ * Sweep done = store.admin().sweeps().run(Sweep.Task.delete().rowPrefix("https://example.org/"));
+ * }</pre>
+ */
+public final class Sweeps {
+    /** An expiry rule. Its prefixes may be empty, but not both. */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record Rule(String name, byte[] rowPrefix, byte[] columnPrefix, Duration after, Sweep sweep) {}
+
+    private final Cluster cluster;
+    private final Jobs jobs;
+
+    Sweeps(Cluster cluster) {
+        this.cluster = cluster;
+        jobs = new Jobs(cluster);
+    }
+
+    /** {@link #start} and {@link #await}. For an expiry rule it returns once the rule is in force. */
+    public Sweep run(Sweep.Task task) {
+        Sweep started = start(task);
+        return SweepPlans.isRule(task.wire) ? started : await(started.id(), sweep -> {});
+    }
+
+    /**
+     * Has the cluster record the sweep, or joins the same one if that runs.
+     *
+     * @throws RefusedException if a rewind's history is gone, or there is no such observer
+     */
+    public Sweep start(Sweep.Task task) {
+        String problem = SweepPlans.problem(task.wire);
+        if (problem != null) {
+            throw new IllegalArgumentException(problem);
+        }
+        Layout layout = upgradedLayout();
+        SweepTask wanted = task.wire.getAction() == SweepTask.Action.BACKFILL ? narrowed(task.wire, layout) : task.wire;
+        long command = new SecureRandom().nextLong();
+        JobOrder.Builder submit = JobOrder.newBuilder()
+                .setSubmit(ClusterJob.newBuilder()
+                        .setCommand(command)
+                        .setSweep(SweepPlan.newBuilder().setTask(wanted)));
+        List<ClusterJob> all = jobs.order(JobOrder.newBuilder());
+        while (true) {
+            Optional<ClusterJob> own =
+                    all.stream().filter(job -> job.getCommand() == command).findAny();
+            Optional<ClusterJob> found =
+                    own.isPresent() ? own : running(all, other -> SweepPlans.areRivals(other, wanted));
+            if (found.isEmpty()) {
+                all = jobs.order(submit.setRound(
+                        all.stream().mapToLong(ClusterJob::getRound).max().orElse(0)));
+            } else if (own.isPresent() || mayJoin(found.get().getSweep(), wanted)) {
+                return Sweep.of(found.get());
+            } else {
+                stop(found.get());
+                all = jobs.order(JobOrder.newBuilder());
+            }
+        }
+    }
+
+    private static boolean mayJoin(SweepPlan running, SweepTask wanted) {
+        return running.getTask().equals(wanted) && running.getStage() != SweepPlan.Stage.STOPPING;
+    }
+
+    /** To the observer's own columns. */
+    private static SweepTask narrowed(SweepTask backfill, Layout layout) {
+        ObserverDefinition observer = layout.observers().getObserversList().stream()
+                .filter(defined -> defined.getName().equals(backfill.getName()))
+                .findAny()
+                .orElseThrow(() -> new RefusedException("no observer is named " + backfill.getName()));
+        if (!observer.hasColumnPrefix()
+                && backfill.getRowPrefix().isEmpty()
+                && backfill.getColumnPrefix().isEmpty()) {
+            throw new RefusedException(
+                    "only triggers notify " + observer.getName() + ", so its backfill needs a row or column prefix");
+        } else if (backfill.getColumnPrefix().startsWith(observer.getColumnPrefix())) {
+            return backfill;
+        } else if (observer.getColumnPrefix().startsWith(backfill.getColumnPrefix())) {
+            return backfill.toBuilder()
+                    .setColumnPrefix(observer.getColumnPrefix())
+                    .build();
+        }
+        throw new RefusedException(observer.getName() + " observes no column with that prefix");
+    }
+
+    /**
+     * Gives the sweep once it is done. Until then, the listener hears how it stands several times a second.
+     *
+     * @throws RefusedException if it has failed or was stopped. What it had done by then stays.
+     */
+    public Sweep await(long id, Consumer<Sweep> listener) {
+        Sweep end = Sweep.of(jobs.await(job(id), job -> listener.accept(Sweep.of(job))));
+        if (end.state() != Sweep.State.DONE) {
+            throw new RefusedException("sweep %d %s after %,d keys%s"
+                    .formatted(
+                            id,
+                            end.failure().isEmpty() ? "was stopped" : "failed",
+                            end.keys(),
+                            end.failure().isEmpty() ? "" : ": " + end.failure()));
+        }
+        return end;
+    }
+
+    /** Returns after a few seconds, when nothing of the sweep can commit any more. It may have been done by then. */
+    public Sweep stop(long id) {
+        return stop(job(id));
+    }
+
+    private Sweep stop(ClusterJob job) {
+        return Sweep.of(jobs.await(job, running -> {
+            if (running.getSweep().getStage() != SweepPlan.Stage.STOPPING) {
+                jobs.order(running, JobOrder.newBuilder().setAbandon(true));
+            }
+        }));
+    }
+
+    /** Those that run, expiry rules included, and the last few that have ended. */
+    public List<Sweep> list() {
+        return all().stream().map(Sweep::of).toList();
+    }
+
+    public List<Rule> expiryRules() {
+        return all().stream()
+                .filter(job -> SweepPlans.isRunning(job)
+                        && SweepPlans.isRule(job.getSweep().getTask()))
+                .map(job -> {
+                    SweepTask task = job.getSweep().getTask();
+                    return new Rule(
+                            task.getName(),
+                            task.getRowPrefix().toByteArray(),
+                            task.getColumnPrefix().toByteArray(),
+                            Duration.ofMillis(task.getAfterMillis()),
+                            Sweep.of(job));
+                })
+                .toList();
+    }
+
+    /** Returns when the rule can delete nothing more, or false at once if there is none of that name. */
+    public boolean dropExpiryRule(String name) {
+        Optional<ClusterJob> rule =
+                running(all(), task -> SweepPlans.isRule(task) && task.getName().equals(name));
+        rule.ifPresent(this::stop);
+        return rule.isPresent();
+    }
+
+    private static Optional<ClusterJob> running(List<ClusterJob> all, Predicate<SweepTask> wanted) {
+        return all.stream()
+                .filter(job ->
+                        SweepPlans.isRunning(job) && wanted.test(job.getSweep().getTask()))
+                .findAny();
+    }
+
+    private ClusterJob job(long id) {
+        return all().stream()
+                .filter(job -> job.getId() == id)
+                .findAny()
+                .orElseThrow(() -> new RefusedException("the cluster has no record of a sweep " + id));
+    }
+
+    private List<ClusterJob> all() {
+        upgradedLayout();
+        return jobs.order(JobOrder.newBuilder()).stream()
+                .filter(ClusterJob::hasSweep)
+                .toList();
+    }
+
+    private Layout upgradedLayout() {
+        Layout layout = cluster.layout();
+        if (layout.featureLevel() < Operation.JOB.featureLevel()) {
+            throw new RefusedException(
+                    "sweeps need feature level " + Operation.JOB.featureLevel() + ": finish upgrading the nodes");
+        }
+        return layout;
+    }
+}

@@ -1,0 +1,245 @@
+package io.lhstore.core.control;
+
+import io.lhstore.core.runtime.PeerContext.Question;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.RecoveryPlans;
+import io.lhstore.protocol.SweepPlans;
+import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.ClusterJob.State;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.RecoveryPlan;
+import io.lhstore.protocol.wire.Report;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.SweepPlan;
+import io.lhstore.protocol.wire.SweepPlan.Stage;
+import io.lhstore.protocol.wire.SweepReport;
+import io.lhstore.protocol.wire.SweepTask;
+import io.lhstore.protocol.wire.SweepTask.Action;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Begins the passes of sweeps, renews their leases, and ends them when the nodes have done all positions. A sweep has no
+ * carrier. Its lease is measured in timestamps, so no clock decides whether late work may still commit.
+ */
+final class SweepPasses implements JobKind {
+    /** Every delta of the table carries them. */
+    private static final int MOST_RULES = 16;
+
+    private static final int MOST_OTHERS = 8;
+
+    private static final long LEASE = Timestamps.ofMillis(4000);
+    private static final int RENEWAL_MILLIS = 1000;
+    private static final int STOPPING_POLL_MILLIS = 100;
+
+    /** A rule's passes are a tenth of its time apart, up to this. */
+    private static final long LONGEST_PERIOD_MILLIS = Duration.ofDays(1).toMillis();
+
+    private final Layout layout;
+    private final ObserverCatalog catalog;
+    private final LongSupplier fence;
+    private final LongSupplier clock;
+
+    /** By the jobs' rounds. */
+    private final Map<Long, Watch> watches = new HashMap<>();
+
+    /** The time of day that each node last reported. */
+    private final Map<Integer, Long> wallMillis = new HashMap<>();
+
+    private static final class Watch {
+        SweepTally tally;
+        boolean asking;
+        long askedAt = Long.MIN_VALUE;
+
+        /** The oracle's answer, until the next review. */
+        long timestamp;
+
+        Watch(ClusterJob.Builder job) {
+            tally = new SweepTally(job);
+        }
+    }
+
+    SweepPasses(Layout layout, ObserverCatalog catalog, LongSupplier fence, LongSupplier clock) {
+        this.layout = layout;
+        this.catalog = catalog;
+        this.fence = fence;
+        this.clock = clock;
+    }
+
+    void hear(Report report) {
+        wallMillis.put(report.getMember().getId(), report.getWallMillis());
+        for (SweepReport sweep : report.getSweepsList()) {
+            Watch watch = watches.get(sweep.getRound());
+            if (watch != null) {
+                watch.tally.hear(sweep);
+            }
+        }
+    }
+
+    @Override
+    public boolean areRivals(ClusterJob.Builder one, ClusterJob.Builder other) {
+        return SweepPlans.areRivals(one.getSweep().getTask(), other.getSweep().getTask());
+    }
+
+    @Override
+    public @Nullable String admit(ClusterJob.Builder job, List<ClusterJob.Builder> running) {
+        SweepTask task = job.getSweep().getTask();
+        job.clearProgress().setSweep(SweepPlan.newBuilder().setTask(task).setRecovery(recovery()));
+        boolean rule = SweepPlans.isRule(task);
+        long alike = running.stream()
+                .filter(other -> SweepPlans.isRule(other.getSweep().getTask()) == rule)
+                .count();
+        if (alike >= (rule ? MOST_RULES : MOST_OTHERS)) {
+            return rule
+                    ? "a cluster has at most " + MOST_RULES + " expiry rules"
+                    : MOST_OTHERS + " sweeps are running already: see `lhstore sweeps`";
+        } else if (task.getAction() == Action.REWIND && task.getTo() < oldestSnapshot()) {
+            return "nothing was rewound, since timestamp " + task.getTo() + " is too old: history is kept from "
+                    + oldestSnapshot() + " on. To keep more of it, take a hold beforehand";
+        }
+        return missingObserver(task);
+    }
+
+    /** A bucket that a recovery has rebuilt answers no earlier snapshot. */
+    private long oldestSnapshot() {
+        RecoveryPlan recovery = layout.recovery();
+        boolean rebuilt = recovery.getGroupsList().stream().anyMatch(lost -> Groups.isBucket(lost.getGroup()));
+        return Math.max(fence.getAsLong(), rebuilt ? recovery.getTimestamp() : 0);
+    }
+
+    private @Nullable String missingObserver(SweepTask task) {
+        return task.getAction() == Action.BACKFILL && !catalog.has(task.getName())
+                ? "no observer is named " + task.getName()
+                : null;
+    }
+
+    private long recovery() {
+        return layout.recovery().hasLineage() ? RecoveryPlans.id(layout.recovery()) : 0;
+    }
+
+    @Override
+    public @Nullable String stop(ClusterJob.Builder job, String failure) {
+        if (job.getSweep().getStage() != Stage.STOPPING) {
+            job.setFailure(failure).getSweepBuilder().setStage(Stage.STOPPING);
+        }
+        return null;
+    }
+
+    /** It keeps its timestamp, so what was written since it began is still left alone. */
+    @Override
+    public void startOver(ClusterJob.Builder job) {
+        job.getSweepBuilder().clearPosition().setRecovery(recovery());
+    }
+
+    @Override
+    public @Nullable String review(ClusterJob.Builder job, Consumer<Question> ask) {
+        SweepPlan plan = job.getSweep();
+        if (plan.getStage() != Stage.STOPPING && plan.getRecovery() != recovery()) {
+            watches.remove(job.getRound());
+            return "a recovery may have undone some of its work";
+        }
+        Watch watch = watches.computeIfAbsent(job.getRound(), _ -> new Watch(job));
+        long fresh = watch.timestamp;
+        watch.timestamp = 0;
+        switch (plan.getStage()) {
+            case STARTING, RESTING -> {
+                if (fresh != 0 && (plan.getStage() == Stage.STARTING || fresh >= plan.getTimestamp() + period(plan))) {
+                    begin(job, watch, fresh);
+                }
+            }
+            case SWEEPING -> carryOn(job, watch.tally, fresh);
+            case STOPPING, UNRECOGNIZED -> {
+                if (fresh > plan.getLease()) {
+                    watch.tally.record(job);
+                    job.setState(job.getFailure().isEmpty() ? State.ABANDONED : State.FAILED);
+                }
+            }
+        }
+        if (job.getState() != State.RUNNING) {
+            watches.remove(job.getRound());
+        } else if (plan.getStage() == Stage.STOPPING) {
+            askForTimestamp(watch, STOPPING_POLL_MILLIS, ask);
+        } else if (!RecoveryPlans.isRunning(layout.recovery())) {
+            askForTimestamp(watch, RENEWAL_MILLIS, ask);
+        }
+        return null;
+    }
+
+    private static long period(SweepPlan rule) {
+        return Timestamps.ofMillis(Math.min(rule.getTask().getAfterMillis() / 10, LONGEST_PERIOD_MILLIS));
+    }
+
+    private void begin(ClusterJob.Builder job, Watch watch, long timestamp) {
+        SweepTask task = job.getSweep().getTask();
+        long writtenBefore = timestamp;
+        if (task.getAction() == Action.EXPIRE) {
+            long wall = majorityWallMillis();
+            if (wall == 0) {
+                return;
+            }
+            // The oracle follows its own clock forward, and one wrong clock must not make every key old.
+            long millis = Math.min(Timestamps.millis(timestamp), wall) - task.getAfterMillis();
+            writtenBefore = Timestamps.ofMillis(Math.max(1, millis));
+        } else if (task.getAction() == Action.REWIND && task.getTo() > timestamp) {
+            stop(job, "timestamp " + task.getTo() + " is in the future: the newest is " + timestamp);
+            return;
+        }
+        job.clearProgress()
+                .getSweepBuilder()
+                .setStage(Stage.SWEEPING)
+                .setTimestamp(timestamp)
+                .setWrittenBefore(writtenBefore)
+                .setLease(timestamp + LEASE)
+                .clearPosition();
+        watch.tally = new SweepTally(job);
+    }
+
+    /** The latest time of day that most nodes have reached, or 0. */
+    private long majorityWallMillis() {
+        long[] times = layout.members().stream()
+                .filter(member -> member.getState() != Member.State.REMOVED)
+                .mapToLong(member -> wallMillis.getOrDefault(member.getId(), 0L))
+                .sorted()
+                .toArray();
+        return times[(times.length - 1) / 2];
+    }
+
+    /** Progress goes into the table only with a renewal, since every client fetches each change of that. */
+    private void carryOn(ClusterJob.Builder job, SweepTally tally, long fresh) {
+        SweepTask task = job.getSweep().getTask();
+        String failure = tally.failure().isEmpty() ? missingObserver(task) : tally.failure();
+        if (tally.isWhole()) {
+            tally.record(job);
+            job.getSweepBuilder().setStage(Stage.RESTING);
+            job.setState(SweepPlans.isRule(task) ? State.RUNNING : State.DONE);
+        } else if (failure != null) {
+            stop(job, failure);
+        } else if (fresh != 0) {
+            tally.record(job);
+            job.getSweepBuilder().setLease(Math.max(job.getSweep().getLease(), fresh + LEASE));
+        }
+    }
+
+    private void askForTimestamp(Watch watch, int everyMillis, Consumer<Question> ask) {
+        if (watch.asking || clock.getAsLong() < watch.askedAt + everyMillis) {
+            return;
+        }
+        watch.asking = true;
+        watch.askedAt = clock.getAsLong();
+        Request one = Request.newBuilder()
+                .setTimestamps(Request.Timestamps.newBuilder().setCount(1))
+                .build();
+        ask.accept(new Question(one, answer -> {
+            watch.asking = false;
+            watch.timestamp = answer.getCode() == Response.Code.OK ? answer.getTimestamp() : 0;
+        }));
+    }
+}

@@ -1,0 +1,252 @@
+package io.lhstore.core.sweep;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.replica.Replica;
+import io.lhstore.core.replica.Replicas;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Period;
+import io.lhstore.core.runtime.TimeShare;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.txn.BucketServices;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.SweepStep;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.SweepPlan;
+import io.lhstore.protocol.wire.SweepReport;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's share in one pass: the buckets that it leads, lowest position first, one transaction at a time. All nodes
+ * go in that order, so one position in the table is enough of a checkpoint.
+ */
+final class Pass {
+    private static final int MOST_KEYS = 1024;
+
+    /** The node's thread does nothing else while it locks them. */
+    private static final int MOST_KEYS_WHILE_YIELDING = 64;
+
+    private static final int PARTS_PER_REPORT = 1024;
+
+    private final Context context;
+    private final Replicas replicas;
+    private final BucketServices buckets;
+    private final Consumer<SweepStep> coordinator;
+    private final SweepReport.Builder report;
+    private final TimeShare share = new TimeShare();
+    private final Period search;
+
+    /** By their first positions, none of which is below the plan's. They never overlap. */
+    private final NavigableMap<Long, Part> parts = new TreeMap<>(Long::compareUnsigned);
+
+    private SweepPlan plan;
+    private @Nullable Part current;
+    private int mostKeys = MOST_KEYS;
+    private boolean stepping;
+    private boolean ended;
+    private int startDelayMillis;
+    private long steppedAt;
+    private long lapsedLease;
+
+    Pass(Context context, Replicas replicas, BucketServices buckets, Consumer<SweepStep> coordinator, ClusterJob job) {
+        this.context = context;
+        this.replicas = replicas;
+        this.buckets = buckets;
+        this.coordinator = coordinator;
+        plan = job.getSweep();
+        report = SweepReport.newBuilder()
+                .setRound(job.getRound())
+                .setTimestamp(plan.getTimestamp())
+                .setCounter(context.random.nextLong());
+        search = context.every(Setting.REPORT_MILLIS);
+        current = next();
+    }
+
+    /** The control group takes only a part that begins where the pass stands, so one that straddles that is of no use. */
+    void follow(SweepPlan newer) {
+        plan = newer;
+        parts.headMap(plan.getPosition()).clear();
+        Part awaited = parts.get(plan.getPosition());
+        if (awaited != null && awaited.isDone()) {
+            tellAgain();
+        }
+    }
+
+    void tellAgain() {
+        parts.values().forEach(part -> part.told = false);
+    }
+
+    void end() {
+        ended = true;
+    }
+
+    void tick(double percent, int startDelayMillis) {
+        this.startDelayMillis = startDelayMillis;
+        share.tick(buckets.isYielding(), stepping, percent);
+        if (current == null && search.isDue()) {
+            current = next();
+        }
+        step();
+    }
+
+    SweepReport report() {
+        report.clearParts();
+        for (Part part : parts.values()) {
+            if (part.isDone() && !part.told && report.getPartsCount() < PARTS_PER_REPORT) {
+                part.told = true;
+                report.addPartsBuilder().setFirst(part.first).setLast(part.last).setKeys(part.keys);
+            }
+        }
+        return report.build();
+    }
+
+    private void step() {
+        if (stepping
+                || ended
+                || plan.getLease() == lapsedLease
+                || share.isUsedUp()
+                || context.now() - steppedAt < startDelayMillis) {
+            return;
+        }
+        if (current != null && !isWanted(current)) {
+            current = next();
+        }
+        if (current != null && report.getFailure().isEmpty()) {
+            stepping = true;
+            steppedAt = context.now();
+            coordinator.accept(current);
+        }
+    }
+
+    private boolean isWanted(Part part) {
+        return !part.isDone()
+                && context.now() >= part.restsUntil
+                && part.equals(parts.get(part.first))
+                && leads(replicas.find(part.bucket));
+    }
+
+    private static boolean leads(@Nullable Replica replica) {
+        return replica != null && replica.raft().leading() != null;
+    }
+
+    /** The lowest that this node has yet to do, and may work on now. */
+    private @Nullable Part next() {
+        parts.values().removeIf(part -> !part.isDone() && !leads(replicas.find(part.bucket)));
+        Part lowest = parts.values().stream().filter(this::isWanted).findFirst().orElse(null);
+        for (Replica replica : replicas.all()) {
+            if (replica.machine() instanceof Bucket bucket && leads(replica)) {
+                Range gap = firstGap(bucket.range());
+                if (gap != null && (lowest == null || Long.compareUnsigned(gap.first(), lowest.first) < 0)) {
+                    lowest = new Part(replica.group(), gap);
+                }
+            }
+        }
+        if (lowest != null) {
+            parts.put(lowest.first, lowest);
+        }
+        return lowest;
+    }
+
+    private @Nullable Range firstGap(Range bucket) {
+        long first = Long.compareUnsigned(plan.getPosition(), bucket.first()) > 0 ? plan.getPosition() : bucket.first();
+        for (Map.Entry<Long, Part> below; (below = parts.floorEntry(first)) != null; ) {
+            long last = below.getValue().last;
+            if (Long.compareUnsigned(last, first) < 0) {
+                break;
+            } else if (Long.compareUnsigned(last, bucket.last()) >= 0) {
+                return null;
+            }
+            first = last + 1;
+        }
+        Long above = parts.higherKey(first);
+        return bucket.contains(first)
+                ? new Range(first, above != null && bucket.contains(above) ? above - 1 : bucket.last())
+                : null;
+    }
+
+    /** As a rule, a whole bucket. */
+    private final class Part implements SweepStep {
+        final int bucket;
+        final long first;
+        final long last;
+
+        /** Empty when it is done. */
+        ByteString cursor;
+
+        long keys;
+        boolean told;
+        long restsUntil;
+
+        Part(int bucket, Range range) {
+            this.bucket = bucket;
+            first = range.first();
+            last = range.last();
+            cursor = Keys.startOf(first);
+        }
+
+        boolean isDone() {
+            return cursor.isEmpty();
+        }
+
+        @Override
+        public SweepPlan plan() {
+            return plan;
+        }
+
+        @Override
+        public ByteString from() {
+            return cursor;
+        }
+
+        @Override
+        public long lastPosition() {
+            return last;
+        }
+
+        @Override
+        public int mostKeys() {
+            return Math.min(mostKeys, buckets.isYielding() ? MOST_KEYS_WHILE_YIELDING : MOST_KEYS);
+        }
+
+        @Override
+        public void sending(int requests) {
+            buckets.discount(requests);
+        }
+
+        @Override
+        public void succeeded(int more, @Nullable ByteString resume) {
+            cursor = resume == null ? ByteString.EMPTY : resume;
+            keys += more;
+            report.setKeys(report.getKeys() + more);
+            mostKeys = Math.min(2 * mostKeys, MOST_KEYS);
+            stepping = false;
+            step();
+        }
+
+        /** A smaller transaction meets fewer conflicts, and fits where locks are short of memory. */
+        @Override
+        public void failed() {
+            mostKeys = Math.max(1, mostKeys() / 2);
+            // It may have waited long for a lock, and the other buckets get as much time.
+            restsUntil = context.now() + Math.max(1, context.now() - steppedAt);
+            stepping = false;
+        }
+
+        @Override
+        public void lapsed(long lease) {
+            lapsedLease = lease;
+            stepping = false;
+        }
+
+        @Override
+        public void doomed(String reason) {
+            report.setFailure("the history that it needs is gone: " + reason);
+            stepping = false;
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package io.lhstore.core.sweep;
+
+import io.lhstore.core.replica.Replicas;
+import io.lhstore.core.routing.Admission;
+import io.lhstore.core.routing.Coordination;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.txn.BucketServices;
+import io.lhstore.protocol.Operation;
+import io.lhstore.protocol.RecoveryPlans;
+import io.lhstore.protocol.SweepPlans;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.Report;
+import io.lhstore.protocol.wire.SweepPlan;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Works on the passes that the table lists. Nothing of it is durable: the table says how far each has come. */
+public final class Sweeper {
+    private record Name(long generation, long round, long timestamp) {}
+
+    private final Context context;
+    private final Replicas replicas;
+    private final Coordination coordination;
+    private final Admission admission;
+    private final BucketServices buckets;
+    private Map<Name, Pass> passes = new LinkedHashMap<>();
+    private long version;
+    private long generation;
+
+    public Sweeper(
+            Context context,
+            Replicas replicas,
+            Coordination coordination,
+            Admission admission,
+            BucketServices buckets) {
+        this.context = context;
+        this.replicas = replicas;
+        this.coordination = coordination;
+        this.admission = admission;
+        this.buckets = buckets;
+    }
+
+    public void tick() {
+        if (version != context.layout.version() || generation != context.generation()) {
+            follow();
+        }
+        // Each has a share of its own, so one that waits for a lock or a bucket holds up no other.
+        double percent = (double) context.settings.get(Setting.BULK_PERCENT) / Math.max(1, passes.size());
+        for (Pass pass : passes.values()) {
+            pass.tick(percent, admission.startDelayMillis());
+        }
+    }
+
+    private void follow() {
+        version = context.layout.version();
+        generation = context.generation();
+        Map<Name, Pass> before = passes;
+        passes = new LinkedHashMap<>();
+        for (ClusterJob job : context.layout.jobs()) {
+            if (SweepPlans.isRunning(job)
+                    && job.getSweep().getStage() == SweepPlan.Stage.SWEEPING
+                    && !RecoveryPlans.isRunning(context.layout.recovery())) {
+                Name name = new Name(generation, job.getRound(), job.getSweep().getTimestamp());
+                Pass known = before.remove(name);
+                Pass pass = known != null ? known : new Pass(context, replicas, buckets, coordination::sweep, job);
+                pass.follow(job.getSweep());
+                passes.put(name, pass);
+            }
+        }
+        before.values().forEach(Pass::end);
+    }
+
+    public void report(Report.Builder report) {
+        if (context.layout.featureLevel() >= Operation.JOB.featureLevel()) {
+            report.setWallMillis(context.clock.wall());
+        }
+        passes.values().forEach(pass -> report.addSweeps(pass.report()));
+    }
+
+    /** The control group has a new leader. */
+    public void tellAgain() {
+        passes.values().forEach(Pass::tellAgain);
+    }
+}

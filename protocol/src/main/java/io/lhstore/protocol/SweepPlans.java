@@ -1,0 +1,56 @@
+package io.lhstore.protocol;
+
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.ClusterJobOrBuilder;
+import io.lhstore.protocol.wire.SweepTask;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** What nodes and commands alike read from the record of a sweep. */
+public final class SweepPlans {
+    /** Every delta of the table carries the prefixes. */
+    private static final int PREFIX_BYTES = 1024;
+
+    private static final long SHORTEST_AGE_MILLIS = 1000;
+    private static final long LONGEST_AGE_MILLIS = Duration.ofDays(36_525).toMillis();
+
+    private SweepPlans() {}
+
+    public static boolean isRunning(ClusterJobOrBuilder job) {
+        return job.hasSweep() && job.getState() == ClusterJob.State.RUNNING;
+    }
+
+    public static boolean isRule(SweepTask task) {
+        return task.getAction() == SweepTask.Action.EXPIRE && !task.getDryRun();
+    }
+
+    /** Whether only one of the two may run at a time. */
+    public static boolean areRivals(SweepTask one, SweepTask other) {
+        return one.equals(other)
+                || (isRule(one) && isRule(other) && one.getName().equals(other.getName()));
+    }
+
+    /** What is wrong with the task, or null. */
+    public static @Nullable String problem(SweepTask task) {
+        int prefixBytes =
+                Math.max(task.getRowPrefix().size(), task.getColumnPrefix().size());
+        if (prefixBytes > PREFIX_BYTES) {
+            return "a sweep's prefix has at most " + PREFIX_BYTES + " bytes";
+        } else if (prefixBytes == 0 && task.getAction() != SweepTask.Action.BACKFILL) {
+            return "this needs a row prefix or a column prefix that is not empty";
+        }
+        String badName = Notices.isName(task.getName())
+                ? null
+                : "a name is 1 to " + Notices.LONGEST_NAME + " ASCII letters, digits or signs";
+        return switch (task.getAction()) {
+            case DELETE -> null;
+            case REWIND -> Validation.isTimestamp(task.getTo()) ? null : task.getTo() + " is not a timestamp";
+            case EXPIRE ->
+                task.getAfterMillis() >= SHORTEST_AGE_MILLIS && task.getAfterMillis() <= LONGEST_AGE_MILLIS
+                        ? badName
+                        : "keys expire after a second to a hundred years";
+            case BACKFILL -> badName;
+            case NONE, UNRECOGNIZED -> "this node does not know that kind of sweep";
+        };
+    }
+}

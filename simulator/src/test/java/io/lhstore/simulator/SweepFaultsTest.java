@@ -1,0 +1,225 @@
+package io.lhstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.engine.Txn;
+import io.lhstore.client.engine.Writes;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.ClusterJob.State;
+import io.lhstore.protocol.wire.JobOrder;
+import io.lhstore.protocol.wire.PeerMessage;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.SweepPlan.Stage;
+import io.lhstore.protocol.wire.SweepTask;
+import io.lhstore.protocol.wire.SweepTask.Action;
+import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.World;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The history can't know of a sweep's writes, so these tests read and write behind its back. */
+class SweepFaultsTest extends Script {
+    private static final String ABSENT = "absent";
+
+    @Test
+    void aDeletionCountsExactlyAndSparesWhatIsWrittenMeanwhile() {
+        start(3, 6);
+        List<String> keys = keys("site", 3000);
+        store("old", keys);
+        store("old", List.of("other/"));
+        assertThat(end(submit(task(Action.DELETE).setDryRun(true)))
+                        .getProgress()
+                        .getKeys())
+                .isEqualTo(3000);
+
+        Hold<Request> starts =
+                hold(Request.class, request -> request.getTimestamps().getCount() > 100);
+        String rewritten = keys.stream()
+                .filter(key -> !leaderOf(key).equals(leader(Groups.ORACLE)))
+                .findFirst()
+                .orElseThrow();
+        ClusterJob job = submit(task(Action.DELETE));
+        until("the nodes begin", starts::hasCaught);
+        store("new", List.of(rewritten));
+        starts.release();
+
+        assertThat(end(job).getProgress().getKeys()).isEqualTo(2999);
+        assertThat(values(keys)).containsOnly(ABSENT, "new").containsOnlyOnce("new");
+        assertThat(values(List.of(rewritten, "other/"))).containsExactly("new", "old");
+    }
+
+    @Test
+    void aNodeThatHasNotHeardOfTheStopCommitsNothingAfterIt() {
+        controlNodes = 3;
+        start(3, 1);
+        List<String> keys = keys("site", 10);
+        store("old", keys);
+        long written = counter("prewrites");
+        Host sweeper = leader(0);
+        Hold<Request> commitTimestamp = hold(
+                        Request.class,
+                        request -> request.hasTimestamps()
+                                && request.getTimestamps().getCount() < 100
+                                && counter("prewrites") > written)
+                .from(sweeper.port());
+        ClusterJob job = submit(task(Action.DELETE));
+        eventually("it holds its locks", () -> counter("prewrites") > written && locks() > 0);
+        Hold<PeerMessage> news =
+                hold(PeerMessage.class, PeerMessage::hasDirective).to(sweeper.port());
+
+        order(JobOrder.newBuilder().setRound(job.getRound()).setAbandon(true));
+        assertThat(reach(job, now -> now.getState() != State.RUNNING).getState())
+                .isEqualTo(State.ABANDONED);
+        commitTimestamp.release();
+        seconds(3);
+        news.release();
+
+        assertThat(values(keys)).containsOnly("old");
+    }
+
+    @Test
+    void aRewindKeepsItsHistoryThroughACrashOfAllNodes() {
+        retentionMillis = 3000;
+        start(3, 3);
+        List<String> keys = keys("site", 30);
+        store("good", keys.subList(0, 20));
+        long before = timestamp();
+        store("bad", keys.subList(10, 30));
+        Hold<Request> starts =
+                hold(Request.class, request -> request.getTimestamps().getCount() > 100);
+        ClusterJob job = submit(task(Action.REWIND).setTo(before));
+        seconds(30);
+        assertThat(reach(job, _ -> true).getState()).isEqualTo(State.RUNNING);
+        starts.stopCatching();
+        cluster.hosts().forEach(Host::crash);
+        cluster.hosts().forEach(Host::start);
+
+        end(job);
+        assertThat(values(keys.subList(0, 20))).containsOnly("good");
+        assertThat(values(keys.subList(20, 30))).containsOnly(ABSENT);
+        eventually("the history goes", () -> cluster.layout.fence() > before);
+        assertThatThrownBy(() -> submit(task(Action.REWIND).setTo(before)))
+                .isInstanceOf(RefusedException.class)
+                .hasMessageContaining("too old");
+    }
+
+    @Test
+    void oneClockThatJumpsAheadExpiresNothing() {
+        start(3, 3);
+        List<String> keys = keys("site", 30);
+        store("young", keys);
+        ClusterJob rule = submit(task(Action.EXPIRE).setName("old").setAfterMillis(20_000));
+        leader(Groups.ORACLE).clock().shiftWall(3_600_000);
+        seconds(1);
+        long jumped = timestamp();
+
+        reach(
+                rule,
+                now -> now.getSweep().getTimestamp() > jumped && now.getSweep().getStage() == Stage.RESTING);
+        assertThat(values(keys)).containsOnly("young");
+        seconds(25);
+        assertThat(values(keys)).containsOnly(ABSENT);
+    }
+
+    @Test
+    void aBucketWithoutAQuorumHoldsUpNeitherTheOthersNorItsRecovery() {
+        controlNodes = 3;
+        start(7, 7);
+        List<String> keys = keys("site", 200);
+        store("old", keys);
+        seconds(3);
+        List<Host> lost = followers(0);
+        List<Integer> lostIds = lost.stream().map(this::id).toList();
+        List<String> served = keys.stream()
+                .filter(key -> !cluster.layout.replicas(bucketOf(key)).containsAll(lostIds))
+                .toList();
+        lost.forEach(Host::destroy);
+
+        ClusterJob count = submit(task(Action.DELETE).setDryRun(true));
+        ClusterJob job = submit(task(Action.DELETE));
+        seconds(10);
+        assertThat(values(served)).isNotEmpty().containsOnly(ABSENT);
+        assertThat(reach(job, _ -> true).getState()).isEqualTo(State.RUNNING);
+
+        new Rescuer(cluster).recover(lostIds);
+        assertThat(end(job).getRound()).as("it has started over").isGreaterThan(job.getRound());
+        end(count);
+        assertThat(values(keys)).containsOnly(ABSENT);
+    }
+
+    private static SweepTask.Builder task(Action action) {
+        return SweepTask.newBuilder().setAction(action).setRowPrefix(ByteString.copyFromUtf8("site"));
+    }
+
+    private static List<String> keys(String prefix, int count) {
+        return IntStream.range(0, count).mapToObj(i -> prefix + i + "/").toList();
+    }
+
+    private int bucketOf(String key) {
+        return cluster.layout.owner(Keys.hash(Recorded.encode(key)));
+    }
+
+    private Host leaderOf(String key) {
+        return leader(bucketOf(key));
+    }
+
+    private void store(String value, List<String> keys) {
+        Writes writes = new Writes();
+        keys.forEach(key -> writes.put(Recorded.encode(key), ByteString.copyFromUtf8(value)));
+        await(on(someone, () -> someone.engine.begin().commit(writes)));
+    }
+
+    private List<String> values(List<String> keys) {
+        Txn snapshot = someone.engine.begin();
+        return await(on(
+                        someone,
+                        () -> snapshot.get(keys.stream().map(Recorded::encode).toList())
+                                .whenComplete((_, _) -> snapshot.close())))
+                .stream()
+                .map(value -> value.map(ByteString::toStringUtf8).orElse(ABSENT))
+                .toList();
+    }
+
+    private List<ClusterJob> order(JobOrder.Builder order) {
+        return send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setJob(order)))
+                .getJobsList();
+    }
+
+    private ClusterJob submit(SweepTask.Builder task) {
+        JobOrder.Builder order = JobOrder.newBuilder();
+        order.setRound(
+                order(order).stream().mapToLong(ClusterJob::getRound).max().orElse(0));
+        order.getSubmitBuilder().getSweepBuilder().setTask(task);
+        return order(order).stream()
+                .max(Comparator.comparingLong(ClusterJob::getId))
+                .orElseThrow();
+    }
+
+    private ClusterJob reach(ClusterJob job, Predicate<ClusterJob> wanted) {
+        for (long end = world.now() + Simulation.PATIENCE; ; world.run(100 * World.MILLI)) {
+            ClusterJob now = order(JobOrder.newBuilder()).stream()
+                    .filter(any -> any.getId() == job.getId())
+                    .findAny()
+                    .orElseThrow();
+            if (wanted.test(now)) {
+                return now;
+            }
+            assertThat(world.now()).as(now.toString()).isLessThan(end);
+        }
+    }
+
+    private ClusterJob end(ClusterJob job) {
+        ClusterJob end = reach(job, now -> now.getState() != State.RUNNING);
+        assertThat(end.getState()).as(end.getFailure()).isEqualTo(State.DONE);
+        return end;
+    }
+}
