@@ -18,6 +18,9 @@ public final class Limits {
     /** A sender starts another frame once one has this much. */
     public static final int FRAME_TARGET_BYTES = 1 << 20;
 
+    /** From this size on, sending costs more for the bytes than for the frame, so nothing is gained by gathering more. */
+    public static final int WORTH_SENDING_BYTES = 32 << 10;
+
     /** The most timestamps in one request. */
     public static final int TIMESTAMP_BATCH = 1 << 16;
 

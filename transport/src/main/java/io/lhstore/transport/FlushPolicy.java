@@ -1,5 +1,8 @@
 package io.lhstore.transport;
 
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,11 +39,29 @@ public final class FlushPolicy {
         private final Runnable write;
         private final long roundTripNanos;
         private long writtenAt = Long.MIN_VALUE / 2;
+        private long unwrittenBytes;
+
+        /** Roughly how many answers its client waits for. One that has missed a write is not waited for again. */
+        private int owed;
 
         /** @param roundTripNanos 0 within a machine, where a wait would be long beside the way itself */
         public Link(Runnable write, long roundTripNanos) {
             this.write = write;
             this.roundTripNanos = roundTripNanos;
+        }
+
+        /** For each frame that comes from a client. */
+        public void asked(Frame frame) {
+            for (int i = 0; i < frame.getRequestsCount(); i++) {
+                owed += frame.getRequests(i).getId() == 0 ? 0 : 1;
+            }
+        }
+
+        private void add(Frame frame) {
+            unwrittenBytes += frame.getSerializedSize();
+            for (int i = 0; owed > 0 && i < frame.getResponsesCount(); i++) {
+                owed -= frame.getResponses(i).getCode() == Response.Code.PREVIEW ? 0 : 1;
+            }
         }
     }
 
@@ -65,26 +86,24 @@ public final class FlushPolicy {
         return (double) steps / STEPS;
     }
 
-    /**
-     * Writes what the link has been given, now or at the end of a later turn.
-     *
-     * @param moreOwed whether its client waits for more answers, and so can do little with these alone
-     */
-    public void queued(Link link, boolean moreOwed) {
+    /** The link has been given this frame. Writes all that it holds, now or at the end of a later turn. */
+    public void queued(Link link, Frame frame) {
+        link.add(frame);
         long now = nanos.getAsLong();
         long due = Math.max(
                 link.writtenAt + atPressure(Math.min(link.roundTripNanos, GAP_NANOS)),
-                now + (moreOwed && crowd ? atPressure(ANSWER_NANOS) : 0));
-        if (due <= now) {
+                now + (link.owed > 0 && crowd ? atPressure(ANSWER_NANOS) : 0));
+        if (due <= now || link.unwrittenBytes >= Limits.WORTH_SENDING_BYTES) {
             writeNow(link);
         } else {
             dueAt.merge(link, due, Math::min);
         }
     }
 
-    /** For a link that is about to close, or holds so much that its bytes cost more than the write. */
-    public void writeNow(Link link) {
+    private void writeNow(Link link) {
         dueAt.remove(link);
+        link.unwrittenBytes = 0;
+        link.owed = 0;
         link.writtenAt = nanos.getAsLong();
         link.write.run();
     }

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 /** Sockets: epoll on Linux, and NIO elsewhere. */
 public final class Transport {
     private static final int CONNECT_MILLIS = 2000;
+    /** Linux stops delaying acknowledgements only once one of them has waited in vain, for 40 ms or more. */
+    private static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
     /** Large enough that one read takes a whole batch. The buffer is held only during the read. */
     private static final AdaptiveRecvByteBufAllocator READ_SIZES =
             new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 256 << 10);
@@ -80,17 +82,26 @@ public final class Transport {
                         .equals(socket.remoteAddress().getAddress())) {
             return new FlushPolicy.Link(write, 0);
         }
-        Runnable writeAndDelayAcknowledgements = () -> {
-            // After a quiet spell Linux spends a packet on acknowledging each frame, though an answer is about to
-            // follow.
-            if (socket.isActive()) {
-                socket.config().setTcpQuickAck(false);
-            }
-            write.run();
-        };
         return new FlushPolicy.Link(
-                writeAndDelayAcknowledgements,
+                delayingAcknowledgements(socket, write),
                 TimeUnit.MICROSECONDS.toNanos(socket.tcpInfo().rtt()));
+    }
+
+    /** After a quiet spell Linux spends a packet on acknowledging each frame, though an answer is about to follow. */
+    private static Runnable delayingAcknowledgements(EpollSocketChannel socket, Runnable write) {
+        return new Runnable() {
+            private long writtenAt = System.nanoTime() - QUIET_NANOS;
+
+            @Override
+            public void run() {
+                long now = System.nanoTime();
+                if (now - writtenAt >= QUIET_NANOS && socket.isActive()) {
+                    socket.config().setTcpQuickAck(false);
+                }
+                writtenAt = now;
+                write.run();
+            }
+        };
     }
 
     /** The socket options of every connection, opened or accepted. */

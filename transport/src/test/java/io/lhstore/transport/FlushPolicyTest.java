@@ -2,14 +2,21 @@ package io.lhstore.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
 import io.lhstore.transport.FlushPolicy.Link;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FlushPolicyTest {
     private static final long TURN = 50_000;
     private static final long ROUND_TRIP = 1_000_000;
+    private static final Frame ANSWER = Frame.newBuilder().addResponses(Response.newBuilder().setId(1)).build();
 
     private final List<Long> alarms = new ArrayList<>();
     private final List<Long> writes = new ArrayList<>();
@@ -21,8 +28,9 @@ class FlushPolicyTest {
     @Test
     void aQuietThreadNeverWaits() {
         assertThat(restAfterTurns(10_000, 4 * TURN, FlushPolicy.CROWD)).isNegative();
-        policy.queued(far, true);
-        policy.queued(far, true);
+        far.asked(requests(3));
+        policy.queued(far, ANSWER);
+        policy.queued(far, ANSWER);
         assertThat(writes).containsExactly(now, now);
     }
 
@@ -37,8 +45,9 @@ class FlushPolicyTest {
     @Test
     void aFewClientsOnOneMachineNeverWait() {
         assertThat(restAfterTurns(30_000, 0, 2)).isNegative();
-        policy.queued(near, true);
-        policy.queued(near, true);
+        near.asked(requests(3));
+        policy.queued(near, ANSWER);
+        policy.queued(near, ANSWER);
         assertThat(writes).containsExactly(now, now);
     }
 
@@ -47,7 +56,7 @@ class FlushPolicyTest {
         restAfterTurns(30_000, 0, 2);
         long first = now;
         for (int i = 0; i < 5; i++) {
-            policy.queued(far, false);
+            policy.queued(far, ANSWER);
             policy.writeDue();
             now += TURN;
         }
@@ -59,18 +68,40 @@ class FlushPolicyTest {
     @Test
     void answersWaitForTheLastOneButNotForLong() {
         restAfterTurns(30_000, 0, FlushPolicy.CROWD);
-        policy.queued(near, true);
+        near.asked(requests(2));
+        policy.queued(near, ANSWER);
         now += TURN;
-        policy.queued(near, false);
+        policy.queued(near, ANSWER);
         assertThat(writes).containsExactly(now);
 
         long asked = now;
-        policy.queued(near, true);
+        near.asked(requests(3));
+        policy.queued(near, ANSWER);
         now += TURN;
-        policy.queued(near, true);
+        policy.queued(near, ANSWER);
         policy.writeDue();
         ringAlarm();
         assertThat(writes).containsExactly(asked, asked + FlushPolicy.ANSWER_NANOS);
+    }
+
+    @Test
+    void enoughBytesWaitForNothing() {
+        restAfterTurns(30_000, 0, FlushPolicy.CROWD);
+        near.asked(requests(3));
+        Frame half = Frame.newBuilder()
+                .addResponses(
+                        Response.newBuilder().setValue(ByteString.copyFrom(new byte[Limits.WORTH_SENDING_BYTES / 2])))
+                .build();
+        policy.queued(near, half);
+        assertThat(writes).isEmpty();
+        policy.queued(near, half);
+        assertThat(writes).containsExactly(now);
+    }
+
+    private static Frame requests(int count) {
+        return Frame.newBuilder()
+                .addAllRequests(Collections.nCopies(count, Request.newBuilder().setId(1).build()))
+                .build();
     }
 
     private void ringAlarm() {

@@ -95,7 +95,7 @@ final class Connections implements io.lhstore.client.engine.Transport {
             if (link != null && connecting != null) {
                 var unused =
                         connecting.channel().write(frame, connecting.channel().voidPromise());
-                loop.policy().queued(link, false);
+                loop.policy().queued(link, frame);
             } else {
                 untilConnected.add(frame);
             }

@@ -19,7 +19,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +30,6 @@ import org.jspecify.annotations.Nullable;
  * waits for stays open for a while, so that it can leave with the next message that somebody does wait for.
  */
 public final class Outbox {
-    /** Beyond this, a frame costs more for its bytes than for being a frame. */
-    private static final int WORTH_SENDING_BYTES = 32 << 10;
-
     /** For a node if it has an id or an address, else for a client's connection. */
     private static final class Draft {
         final Frame.Builder frame = Frame.newBuilder();
@@ -57,6 +56,7 @@ public final class Outbox {
     private final List<Draft> drafts = new ArrayList<>();
     private final Int2ObjectMap<Draft> byNode = new Int2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectMap<Draft> byConnection = new Long2ObjectOpenHashMap<>();
+    private final Map<String, Long> bytesByAddress = new HashMap<>();
     private long reviewedAt;
 
     Outbox(Network network, Layout layout, Clock clock, Counters counters, Settings settings) {
@@ -71,7 +71,7 @@ public final class Outbox {
     public void send(int node, RaftMessage message) {
         Draft draft = draftFor(node, message);
         draft.frame.addRaft(message);
-        if (message.getUnhurried() && draft.bytes < WORTH_SENDING_BYTES) {
+        if (message.getUnhurried() && draft.bytes < Limits.WORTH_SENDING_BYTES) {
             draft.dueAt = Math.min(draft.dueAt, clock.now() + patienceMillis(message));
         } else {
             leave(draft);
@@ -104,6 +104,7 @@ public final class Outbox {
     /** To a node that the table may not list. */
     public void send(String address, PeerMessage message) {
         leave(new Draft(0, 0, address)).frame.addPeer(message);
+        bytesByAddress.merge(address, (long) message.getSerializedSize(), Long::sum);
     }
 
     /** A large answer that has no room is held back: {@code serveAgain} runs later, and must lead to this call again. */
@@ -150,6 +151,7 @@ public final class Outbox {
         }
         counters.add(Counter.FRAMES_SENT, drafts.size());
         drafts.clear();
+        bytesByAddress.clear();
         flow.flushed();
     }
 
@@ -174,11 +176,7 @@ public final class Outbox {
 
     /** What waits to leave for that address: in the network, or sent to the address since the last flush. */
     public long queuedFor(String address) {
-        return network.queuedFor(address)
-                + drafts.stream()
-                        .filter(draft -> address.equals(draft.address))
-                        .mapToLong(draft -> draft.frame.getPeer(0).getSerializedSize())
-                        .sum();
+        return network.queuedFor(address) + bytesByAddress.getOrDefault(address, 0L);
     }
 
     private long queuedFor(long destination) {

@@ -4,6 +4,7 @@ import io.lhstore.core.bucket.BucketCommand;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Commands;
 import java.util.List;
@@ -16,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Proposals {
     private static final Commands.Builder SPENT = Commands.newBuilder();
-
-    /** A batch of this size is worth frames of its own. */
-    private static final int LARGE_BYTES = 16 << 10;
 
     private final Tenure tenure;
     private final Consumer<Cell> onApplied;
@@ -98,7 +96,7 @@ final class Proposals {
         Batch batch = open;
         if (batch != null && (all || hurried || !batch.untilApplied.isEmpty())) {
             tenure.proposeUnhurried(batch.commands.build().toByteString(), () -> applied(batch));
-            if (hurried || batch.bytes >= LARGE_BYTES || !batch.untilApplied.isEmpty()) {
+            if (hurried || batch.bytes >= Limits.WORTH_SENDING_BYTES || !batch.untilApplied.isEmpty()) {
                 tenure.hurry();
             }
             hurried = false;

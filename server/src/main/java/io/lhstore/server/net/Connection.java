@@ -33,8 +33,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private static final int STALLED_FRAME_SWEEPS = 10;
     private static final int UNUSED_PEER_SWEEPS = 60;
-    /** From this size on, a write costs more for its bytes than for its system call. */
-    private static final int GATHERED_BYTES = 32 << 10;
 
     final long number;
     private final NettyNetwork network;
@@ -59,9 +57,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private volatile @Nullable SocketThread thread;
 
     private boolean moving;
-    /** Roughly how many answers this client waits for. */
-    private int unanswered;
-
     private boolean toPeer;
     private boolean admitted;
     private long unfinishedBytes;
@@ -135,20 +130,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         timer.answered(frame);
         resends.sending(channel, frame.getSerializedSize());
         queue.add(frame, toPeer);
-        for (int i = 0; unanswered > 0 && i < frame.getResponsesCount(); i++) {
-            unanswered -= frame.getResponses(i).getCode() == Response.Code.PREVIEW ? 0 : 1;
-        }
-        FlushPolicy policy = ((PacedLoop) channel.eventLoop()).policy();
-        if (queue.bytes() < GATHERED_BYTES) {
-            policy.queued(link, unanswered > 0);
-        } else {
-            policy.writeNow(link);
-        }
+        ((PacedLoop) channel.eventLoop()).policy().queued(link, frame);
     }
 
-    /** An answer that has missed this write is not waited for again. */
     private void flush() {
-        unanswered = 0;
         queue.flush(toPeer);
     }
 
@@ -225,9 +210,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         } else {
             if (!toPeer) {
                 timer.asked(frame);
-                for (int i = 0; i < frame.getRequestsCount(); i++) {
-                    unanswered += frame.getRequests(i).getId() == 0 ? 0 : 1;
-                }
+                link.asked(frame);
             }
             deliver(role == Role.CLIENT ? withoutForbidden(frame) : frame);
         }

@@ -1,7 +1,6 @@
 package io.lhstore.simulator.world;
 
 import io.lhstore.protocol.wire.Frame;
-import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.world.Wires.Port;
 import io.lhstore.transport.FlushPolicy;
 import java.util.HashMap;
@@ -39,9 +38,7 @@ public final class Sockets {
             socket.client = true;
             loop.clients++;
         }
-        socket.owed += (int) frame.getRequestsList().stream()
-                .filter(request -> request.getId() != 0)
-                .count();
+        socket.link.asked(frame);
     }
 
     private Socket socket(Port to) {
@@ -53,7 +50,6 @@ public final class Sockets {
         private final FlushPolicy.Link link = new FlushPolicy.Link(this::write, wires.usualRoundTrip() * Loop.NANOS);
         private @Nullable Frame queued;
         private boolean client;
-        private int owed;
 
         Socket(Port to) {
             this.to = to;
@@ -61,16 +57,12 @@ public final class Sockets {
 
         void send(Frame frame) {
             queued = queued == null ? frame : joined(queued, frame);
-            for (Response response : frame.getResponsesList()) {
-                owed -= response.getCode() == Response.Code.PREVIEW ? 0 : 1;
-            }
-            loop.policy.queued(link, owed > 0);
+            loop.policy.queued(link, frame);
         }
 
         private void write() {
             Frame frame = queued;
             queued = null;
-            owed = 0;
             if (frame != null) {
                 loop.spend(Processor.toSend(frame));
                 wires.send(own, to, frame);
