@@ -5,10 +5,12 @@ import static io.lhstore.simulator.world.World.SECOND;
 
 import io.lhstore.client.Statistics;
 import io.lhstore.core.settings.Counter;
+import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member.Role;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Wires;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -43,6 +45,8 @@ final class Round {
             Spread queueMillis,
             Spread startDelayMillis,
             Spread requests,
+            double clientFrames,
+            double nodeFrames,
             long refusals,
             long resent,
             long handOvers,
@@ -54,6 +58,7 @@ final class Round {
         public String toString() {
             return ("%.0f commits/s/node; %d failed, %d dropped in %d generators; median/worst: p50 %s ms, p99 %s ms,"
                             + " loop %s%%, frames/s %s, queue %s ms, start delay %s ms, requests for a commit %s;"
+ + " frames a commit: %.1f with clients, %.1f between nodes;"
                             + " %d shed, %d resent, %d hand-overs, %d elections, %d forwarded, %d refused a third; %d slow nodes")
                     .formatted(
                             commits,
@@ -67,6 +72,8 @@ final class Round {
                             queueMillis,
                             startDelayMillis,
                             requests,
+clientFrames,
+nodeFrames,
                             refusals,
                             resent,
                             handOvers,
@@ -103,6 +110,9 @@ final class Round {
     private final long resent;
     private final long forwarded;
     private final long refusedThird;
+    private final Wires.Tap counter = this::count;
+    private long clientFrames;
+    private long nodeFrames;
 
     Round(Cluster cluster, List<Generator> generators) {
         this.cluster = cluster;
@@ -118,6 +128,16 @@ final class Round {
         forwarded = forwarded();
         refusedThird = sum(Statistics::refusedThird);
         generators.forEach(Generator::takeEnded);
+        cluster.wires.tap(counter);
+    }
+
+    private Frame count(Wires.Port from, Wires.Port to, Frame frame) {
+        if (from.endpoint() instanceof Host && to.endpoint() instanceof Host) {
+            nodeFrames++;
+        } else {
+            clientFrames++;
+        }
+        return frame;
     }
 
     Figures end() {
@@ -143,8 +163,10 @@ final class Round {
             requestsEach.add((sum(generators.get(i), Statistics::requests) - requests.get(i))
                     / Math.max(1.0, (double) latencies.get(i).getTotalCount()));
         }
+        cluster.wires.untap(counter);
+        double commits = (double) latencies.stream().mapToLong(Histogram::getTotalCount).sum();
         return new Figures(
-                latencies.stream().mapToLong(Histogram::getTotalCount).sum() / seconds / nodes.size(),
+                commits / seconds / nodes.size(),
                 ended.stream().mapToLong(own -> own.failed).sum(),
                 ended.stream().mapToLong(own -> own.dropped).sum(),
                 (int) ended.stream().filter(own -> own.failed + own.dropped > 0).count(),
@@ -155,6 +177,8 @@ final class Round {
                 gauge(NodeInfo::getQueueMillis),
                 gauge(NodeInfo::getStartDelayMillis),
                 Spread.of(requestsEach),
+clientFrames / commits,
+nodeFrames / commits,
                 refusals,
                 sum(Statistics::retries) - resent,
                 handOvers,
