@@ -17,6 +17,7 @@ package io.lhstore.client;
  * @param queuedMillis the sum of the waits for a place among {@code maxTransactions}, and of those beside a hot row
  * @param delayedMillis the sum of the waits for overloaded nodes
  * @param allowanceMillis how much longer than usual every node now has to answer, because all answers come late
+ * @param threads the network threads that it now spreads its transactions over
  */
 public record Statistics(
         int image,
@@ -32,9 +33,10 @@ public record Statistics(
         long turns,
         long queuedMillis,
         long delayedMillis,
-        long allowanceMillis) {
+        long allowanceMillis,
+        int threads) {
 
-    /** The counts of both, with the larger image and allowance. */
+    /** The counts of both, with the larger image, allowance and number of threads. */
     public Statistics plus(Statistics other) {
         return new Statistics(
                 Math.max(image, other.image),
@@ -50,6 +52,7 @@ public record Statistics(
                 turns + other.turns,
                 queuedMillis + other.queuedMillis,
                 delayedMillis + other.delayedMillis,
-                Math.max(allowanceMillis, other.allowanceMillis));
+                Math.max(allowanceMillis, other.allowanceMillis),
+                Math.max(threads, other.threads));
     }
 }

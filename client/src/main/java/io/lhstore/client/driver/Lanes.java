@@ -81,7 +81,7 @@ public final class Lanes {
             all = Stream.concat(all.stream(), Stream.of(new Driver(cluster, tls, options)))
                     .toList();
         }
-        all.forEach(lane -> lane.post(engine -> engine.limitTransactions(options.maxTransactions() / lanes)));
+        all.forEach(lane -> lane.post(engine -> engine.shareAmong(lanes)));
         inUse = lanes;
     }
 

@@ -92,8 +92,10 @@ public final class Engine {
         calls.flush();
     }
 
-    public void limitTransactions(int maxTransactions) {
-        admission.limit(maxTransactions);
+    /** The store now spreads its transactions over so many engines. */
+    public void shareAmong(int engines) {
+        admission.limit(options.maxTransactions() / engines);
+        tally.threads = engines;
     }
 
     /** A snapshot or a transaction. This only allocates, so any thread may call it. */

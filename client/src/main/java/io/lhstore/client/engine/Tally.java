@@ -16,6 +16,7 @@ final class Tally {
     long turns;
     long queuedMillis;
     long delayedMillis;
+    int threads = 1;
 
     Statistics statistics(int image, long allowanceMillis) {
         return new Statistics(
@@ -32,6 +33,7 @@ final class Tally {
                 turns,
                 queuedMillis,
                 delayedMillis,
-                allowanceMillis);
+                allowanceMillis,
+                threads);
     }
 }
