@@ -201,7 +201,7 @@ public final class Store implements AutoCloseable {
             return this;
         }
 
-        /** For experiments: whether a node coordinates every transaction that it can, or none. The default is none. */
+        /** For experiments: whether a node coordinates every transaction that it can, or none, whatever the rule says. */
         public Builder coordinated(boolean coordinated) {
             this.path = coordinated ? Options.Path.COORDINATED : Options.Path.DIRECT;
             return this;

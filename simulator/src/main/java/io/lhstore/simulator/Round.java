@@ -58,7 +58,7 @@ final class Round {
         public String toString() {
             return ("%.0f commits/s/node; %d failed, %d dropped in %d generators; median/worst: p50 %s ms, p99 %s ms,"
                             + " loop %s%%, frames/s %s, queue %s ms, start delay %s ms, requests for a commit %s;"
- + " frames a commit: %.1f with clients, %.1f between nodes;"
+                            + " frames a commit: %.1f with clients, %.1f between nodes;"
                             + " %d shed, %d resent, %d hand-overs, %d elections, %d forwarded, %d refused a third; %d slow nodes")
                     .formatted(
                             commits,
@@ -72,8 +72,8 @@ final class Round {
                             queueMillis,
                             startDelayMillis,
                             requests,
-clientFrames,
-nodeFrames,
+                            clientFrames,
+                            nodeFrames,
                             refusals,
                             resent,
                             handOvers,
@@ -164,7 +164,8 @@ nodeFrames,
                     / Math.max(1.0, (double) latencies.get(i).getTotalCount()));
         }
         cluster.wires.untap(counter);
-        double commits = (double) latencies.stream().mapToLong(Histogram::getTotalCount).sum();
+        double commits =
+                (double) latencies.stream().mapToLong(Histogram::getTotalCount).sum();
         return new Figures(
                 commits / seconds / nodes.size(),
                 ended.stream().mapToLong(own -> own.failed).sum(),
@@ -177,8 +178,8 @@ nodeFrames,
                 gauge(NodeInfo::getQueueMillis),
                 gauge(NodeInfo::getStartDelayMillis),
                 Spread.of(requestsEach),
-clientFrames / commits,
-nodeFrames / commits,
+                clientFrames / commits,
+                nodeFrames / commits,
                 refusals,
                 sum(Statistics::retries) - resent,
                 handOvers,

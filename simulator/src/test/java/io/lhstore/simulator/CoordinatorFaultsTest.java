@@ -179,7 +179,7 @@ class CoordinatorFaultsTest extends Script {
     @ValueSource(ints = {3, 7})
     void clientsChooseACoordinatorOnlyInASmallCrowdedCluster(int nodes) {
         start(nodes, BUCKETS);
-        Client client = client(Options.DEFAULT.with(Options.Path.CHOSEN));
+        Client client = client(Options.DEFAULT);
         update(client, 1);
         update(client, 1);
         assertThat(counter("coordinated_commits")).isZero();

@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 class FlushPolicyTest {
     private static final long TURN = 50_000;
     private static final long ROUND_TRIP = 1_000_000;
-    private static final Frame ANSWER = Frame.newBuilder().addResponses(Response.newBuilder().setId(1)).build();
+    private static final Frame ANSWER =
+            Frame.newBuilder().addResponses(Response.newBuilder().setId(1)).build();
 
     private final List<Long> alarms = new ArrayList<>();
     private final List<Long> writes = new ArrayList<>();
@@ -100,7 +101,8 @@ class FlushPolicyTest {
 
     private static Frame requests(int count) {
         return Frame.newBuilder()
-                .addAllRequests(Collections.nCopies(count, Request.newBuilder().setId(1).build()))
+                .addAllRequests(
+                        Collections.nCopies(count, Request.newBuilder().setId(1).build()))
                 .build();
     }
 

@@ -5,10 +5,7 @@ public record Options(
         long timeoutMillis, boolean hints, boolean frozenImage, boolean turns, int maxTransactions, Path path) {
     /** Who takes the steps of a small transaction. */
     public enum Path {
-        /**
-         * A node, when it invites that. It saves about a quarter of a small, crowded cluster's CPU, but is not the
-         * default until it also gives a higher rate within 50 ms. See journal/coordinator.md.
-         */
+        /** A node, when it invites that, as those of a small, crowded cluster do. See journal/coordinator.md. */
         CHOSEN,
         DIRECT,
         COORDINATED
@@ -17,7 +14,7 @@ public record Options(
     public static final Options DEFAULT = new Options(30_000, true, false, true, 4096);
 
     public Options(long timeoutMillis, boolean hints, boolean frozenImage, boolean turns, int maxTransactions) {
-        this(timeoutMillis, hints, frozenImage, turns, maxTransactions, Path.DIRECT);
+        this(timeoutMillis, hints, frozenImage, turns, maxTransactions, Path.CHOSEN);
     }
 
     public Options with(Path other) {
