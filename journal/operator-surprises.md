@@ -40,3 +40,28 @@ The test checks the socket's options. It does not drop packets.
 A hold ended by the time of day, so a clock that jumped ahead ended all of them. Counting ticks mends that only until a node with such a
 clock takes over. So the time that is left goes into the table every 10 s, as that of maintenance does. It is a hint that an older leader
 keeps or drops without harm, and needs no feature level.
+
+## Does each test fail without its fix?
+
+Most of these tests were written with their fixes, and had never been seen to fail. [One patch](operator-surprises-undone.patch), for the commit
+"State recovery's known faults, and which release each figure is of", takes the fixes out again. Where one test covers several, a second run took out the others.
+
+| taken out | fails |
+|---|---|
+| `node ready` minds a node that does not answer | `OperatorCommandsTest` |
+| The word to systemd; the spare folder for RocksDB's library | `StartTest`, for each |
+| Excusing a bucket with no quorum | `CleanUpFaultsTest` |
+| Reserves by the disk's size; jobs by the free space, and in pieces | `DiskBudgetTest`; both of `TightDiskTest`'s runs, which never end |
+| A run's deadline; an observer's lag in `status` | `ObserversTest`; `ObserversCommandTest` |
+| An attempt's timeout, retries by time, MD5, a lost completion, renewed keys, the hidden token, growing pieces, shared folders | `ArchiveTest`, for each |
+| Others work for a node with a wrong key | `S3BackupTest` |
+| The check of a URL | `WholeBackupTest` |
+| `--timeout` for administration, and on a backup's nodes | `StartTest`; `BackupTest`, after 61 s for 10 |
+| Holds by ticks | `HoldsTest` |
+| A report with no audit | `UnauditedRunTest` |
+| OpenSSL's own keys; keep-alive | `TlsTest`; `LivenessTest` |
+| The counter of compactions' bytes; the cancel flag | `TightDiskTest`; `CompactorTest` |
+| A node keeps its unfinished file at SIGTERM | **Nothing failed.** |
+
+The last fault needs a thread to finish its file between the JVM's deletions and its halt, which a test with a real SIGTERM hardly ever hits.
+`UnfinishedFileTest` now ends a JVM in the middle of a file, and fails without the fix.
