@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.core.control.Controller;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.FeatureLevel;
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Configuration;
@@ -20,6 +21,7 @@ import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.protocol.wire.Table;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -76,6 +78,30 @@ class RegressionTest extends Script {
                 0);
 
         assertThat(deposed.nextChange(0)).isNull();
+    }
+
+    @Test
+    void aStuckMoveOfTheControlGroupGoesOnWithoutItsLostNodes() {
+        start(5, 1);
+        Table.Builder table = cluster.layout.since(0).toBuilder();
+        table.getPlacementsBuilderList().stream()
+                .filter(placement -> placement.getGroup() == Groups.CONTROL)
+                .forEach(control ->
+                        control.clearReplicas().addAllReplicas(List.of(1, 2, 3)).addAllTarget(List.of(1, 5, 4, 3, 2)));
+        // Node 2 was voted out early in the move, which the table does not show. It can't be voted in again.
+        table.getMembersBuilder(1).setState(Member.State.DOWN).setLost(true);
+        Layout layout = new Layout();
+        layout.apply(table.build());
+        Controller controller = new Controller(layout, settings, new Random(1), 0);
+        for (long now = 0; now < 1.5 * settings.get(Setting.MOVE_PATIENCE_MILLIS); now += 100) {
+            for (int node : List.of(1, 3, 4, 5)) {
+                controller.onReport(
+                        Report.newBuilder().setMember(layout.member(node)).build(), now);
+            }
+            Optional.ofNullable(controller.nextChange(now)).ifPresent(layout::apply);
+        }
+
+        assertThat(layout.placement(Groups.CONTROL).getTargetList()).containsExactlyInAnyOrder(1, 3, 4, 5);
     }
 
     @Test
