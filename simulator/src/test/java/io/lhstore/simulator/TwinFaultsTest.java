@@ -106,6 +106,28 @@ class TwinFaultsTest extends Script {
         assertThat(world.counts()).containsEntry("starts with too low a number", 1L);
     }
 
+    @Test
+    void lateCopiesOfADeadStartsFramesAreNoSignOfATwin() {
+        start(3, 1);
+        Host host = cluster.host(3);
+        boolean[] echoing = {true};
+        cluster.wires.tap((from, to, frame) -> {
+            if (echoing[0] && from.equals(host.port())) {
+                world.after(3 * SECOND, () -> cluster.wires.inject(from, to, frame));
+            }
+            return frame;
+        });
+        seconds(3);
+        echoing[0] = false;
+        host.crash();
+        host.clock().shiftWall(-3_600_000);
+        host.replaceDisk(Disk.empty());
+        host.start();
+        awaitRest();
+
+        assertThat(world.counts()).containsEntry("starts with too low a number", 1L);
+    }
+
     /** On an empty disk. */
     private Host twinOf(Host older) {
         twinned = true;

@@ -26,7 +26,7 @@ final class Starts {
     /** How long an overtaken process looks for signs that the other is alive. */
     private static final int WATCH_MILLIS = 4000;
 
-    /** The last frames of a dead process may come late, but hardly for this long. */
+    /** The other must have gone on for this long since. */
     private static final int ALIVE_MILLIS = 1500;
 
     private static final long NEVER = Long.MIN_VALUE;
@@ -35,6 +35,8 @@ final class Starts {
     private final Network network;
     private final Int2LongMap highest = new Int2LongOpenHashMap();
     private final Int2LongMap heardAt = new Int2LongOpenHashMap();
+    private final Int2LongMap uptimes = new Int2LongOpenHashMap();
+    private final long beganAt;
 
     /** 0 until the first tick. */
     private long own;
@@ -47,6 +49,7 @@ final class Starts {
         this.context = context;
         this.network = network;
         heardAt.defaultReturnValue(NEVER);
+        beganAt = context.now();
     }
 
     /** From a checkpoint or the log. */
@@ -96,7 +99,7 @@ final class Starts {
                 frame.clearStarts().addAllStarts(all());
             }
         }
-        return frame.setStart(own);
+        return frame.setStart(own).setUptimeMillis(context.now() - beganAt);
     }
 
     private void mention(Frame.Builder frame, int node) {
@@ -124,9 +127,18 @@ final class Starts {
                 refuse(connection, from);
                 return false;
             }
-            heardAt.put(from, context.now());
+            hear(from, frame.getUptimeMillis());
         }
         return !isOvertaken();
+    }
+
+    /** A late frame shows only that its sender lived when it sent it. Twice the time allows for unequal clocks. */
+    private void hear(int node, long uptime) {
+        long before = heardAt.get(node);
+        if (before == NEVER || uptime > uptimes.get(node)) {
+            long since = uptime - uptimes.put(node, uptime);
+            heardAt.put(node, before == NEVER ? context.now() : Math.min(context.now(), before + 2 * since));
+        }
     }
 
     /** It then hears nobody, and will soon stop. */
