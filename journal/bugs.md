@@ -141,3 +141,16 @@ We had read both as "the balancer does not settle a large file". Their tables sh
 |---|---|---|
 | 26040 | Bucket 0 has the wrong number of replicas | After two recoveries in a row, a bucket's only replica is on a draining node. Three sound nodes are up, and it gets no others. Not traced further. |
 | 28594 | A recovery stands still while it asks every node for its highest timestamp | The seed draws a `request-limit` of 15, and the control leader sheds every report as overloaded. We think that its own questions to the lost oracle fill that limit. Reports should not be shed. |
+
+## A control group that moved for ever
+
+Seed 113646 destroyed two of the control group's three first nodes, one before and one during its move. The group was sound, with voters 1, 3, 4 and 5, but the table shows a move
+only when it is whole, and still said 1, 2 and 3. When a newcomer's disk filled, the planner brought "the holders" back into the target, dead node 2 among them. That one could never
+catch up, so the move was overdue, the sound newcomers were blamed, and it all began again. `node remove` was refused too, since by the table the group had no majority.
+An overdue move now drops its lost nodes first. Dropping them from every target would have shrunk a group of five whenever a node was away for a minute.
+
+## A twin that was an echo
+
+In seeds 113165 and 117825 a node came back with an old disk and a clock that had been set back, so its start had a lower number than the dead one's. That should cost one more start.
+But the network repeated the dead start's frames for seconds, its peers took them for signs of life, and the node exited for good as a twin. Frames now carry their sender's uptime,
+and a frame shows life only as far as that has advanced. A challenge and its answer would have been exact, for two more kinds of message.
