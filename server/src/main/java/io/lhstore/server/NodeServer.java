@@ -69,6 +69,7 @@ final class NodeServer {
     static void run(NodeConfig config) throws IOException {
         if (!config.memory().isSmall()) {
             HeapPages.touchOnceInUse();
+            EarlyClasses.loadInBackground();
         }
         if (!Files.isWritable(Path.of(System.getProperty("java.io.tmpdir")))) {
             // Netty unpacks its library for a moment, and would otherwise go on without epoll.
