@@ -142,7 +142,8 @@ final class Router {
             Peer peer = member(id);
             if (peer == null) {
                 continue;
-            } else if (!peers.usable(peer)) {
+            }
+            if (!peers.usable(peer)) {
                 returning.set(id);
             } else if (peer.impaired || (returning.get(id) && from == 0)) {
                 impaired = peer;
