@@ -51,11 +51,13 @@ final class EarlyClasses {
         try (Stream<Path> files = Files.walk(root)) {
             var names = files.map(file -> root.relativize(file).toString())
                     .filter(file -> file.endsWith(SUFFIX))
-                    .map(file -> file.substring(0, file.length() - SUFFIX.length()).replace('/', '.'))
+                    .map(file ->
+                            file.substring(0, file.length() - SUFFIX.length()).replace('/', '.'))
                     .toList();
             for (String name : names) {
                 // Reflection has the class verified and linked, which costs more than reading it.
-                var _ = Class.forName(name, false, EarlyClasses.class.getClassLoader()).getDeclaredConstructors();
+                var _ = Class.forName(name, false, EarlyClasses.class.getClassLoader())
+                        .getDeclaredConstructors();
             }
             return names.size();
         }
