@@ -217,6 +217,7 @@ final class RocksRows implements Rows, AutoCloseable {
     public synchronized void collect(long safePoint) {
         database.run(() -> {
             raiseFloor(safePoint);
+            staging.changeIndex.forgetBelow(Math.min(safePoint, deletionsFrom));
             cleaner.clean(floor, writer.stamp());
             compactor.consider(floor);
 

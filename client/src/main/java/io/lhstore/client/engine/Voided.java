@@ -45,10 +45,17 @@ final class Voided {
 
     /** The primary may still be asked for an outcome. */
     boolean covers(RequestOrBuilder request) {
-        if (starts.isEmpty() || request.hasCheck() || !starts.contains(request.getTimestamp())) {
+        return !starts.isEmpty()
+                && !request.hasCheck()
+                && (covers(request.getTimestamp())
+                        || covers(request.getChanges().getSince()));
+    }
+
+    private boolean covers(long timestamp) {
+        if (!starts.contains(timestamp)) {
             return false;
         }
-        used.add(request.getTimestamp());
+        used.add(timestamp);
         return true;
     }
 

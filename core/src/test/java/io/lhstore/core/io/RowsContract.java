@@ -315,4 +315,36 @@ public abstract class RowsContract {
         assertThat(sizes[0]).isCloseTo(within(Range.of(1, 2), all).size() * 2020L, withinPercentage(10));
         assertThat(sizes[1]).isCloseTo(within(Range.of(3, 2), all).size() * 2020L, withinPercentage(10));
     }
+
+    @Test
+    void changesHaveTheDeletionsThatAreKeptAndNoOldValue() {
+        ByteString value = ByteString.copyFromUtf8("v");
+        Version gone = new Version(key("gone", ""), 29, 30, null);
+        Version fresh = new Version(key("fresh", ""), 39, 40, value);
+        rows.write(
+                1,
+                List.of(
+                        new Version(key("old", ""), 9, 10, value),
+                        new Version(gone.key(), 9, 10, value),
+                        gone,
+                        fresh,
+                        new Version(fresh.key(), 69, 70, null)));
+        rows.keepDeletionsFrom(20);
+        rows.collect(50);
+        assertThat(changes(rows, Range.ALL, 20, 60, 1)).containsExactlyInAnyOrder(gone, fresh);
+        assertThat(changes(rows, Range.ALL, 40, 60, 1)).containsExactly(fresh);
+        assertThat(changes(rows, Range.ALL, 41, 70, 1)).isEmpty();
+    }
+
+    /** All their pages. */
+    public static List<Version> changes(Rows rows, Range range, long since, long before, int limit) {
+        List<Version> found = new ArrayList<>();
+        for (ByteString from = Keys.startOf(range.first()); from != null; ) {
+            Rows.Page page = rows.changes(new Rows.Query(
+                    since, 0, before, from, ByteString.EMPTY, range.last(), limit, 1 << 20, false, _ -> true));
+            found.addAll(page.versions());
+            from = page.resume();
+        }
+        return found;
+    }
 }

@@ -96,6 +96,10 @@ public final class Compactor implements AutoCloseable {
         return attempt(() -> {
             database.rocks.compactRange(database.versions, start, end, options);
             database.rocks.compactRange(database.notes, start, end, options);
+            if (range.equals(Range.ALL)) {
+                // The index of changes has had an entry for each of those deletions.
+                database.rocks.compactRange(database.state, null, null, options);
+            }
         });
     }
 

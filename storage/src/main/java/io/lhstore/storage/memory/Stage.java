@@ -1,6 +1,7 @@
 package io.lhstore.storage.memory;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.record.FlatKey;
 import io.lhstore.storage.record.Stored;
@@ -14,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -61,8 +63,16 @@ public final class Stage {
 
     private final int[] byPosition;
 
-    /** Half of the position over the record, for each record. */
+    /** Half of the position over the record, for each record, as they came. */
+    private final long[] arrivals;
+
+    /** The same by key, during a drain. */
     private final long[] order;
+
+    private final ByteBuffer values;
+
+    /** The count, for other threads. */
+    private final AtomicInteger published = new AtomicInteger();
 
     private int count;
     private int end = KEY;
@@ -76,9 +86,16 @@ public final class Stage {
     public Stage(Arena arena, int bytes) {
         memory = arena.allocate(bytes);
         records = memory.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
-        order = new long[bytes / BYTES_PER_RECORD];
+        values = memory.asByteBuffer();
+        order = new long[capacity(bytes)];
+        arrivals = new long[order.length];
         byKey = new long[HashCommon.arraySize(order.length, 0.75f)];
         byPosition = new int[byKey.length / 4];
+    }
+
+    /** The most records in a stage of that size. */
+    public static int capacity(int bytes) {
+        return bytes / BYTES_PER_RECORD;
     }
 
     /** Until it is, there is room for two more records, so a deletion and its note are never drained apart. */
@@ -108,7 +125,8 @@ public final class Stage {
                 .putLong(stampAt, stamp)
                 .put(stampAt + Long.BYTES, value.array(), value.arrayOffset(), value.limit());
         end = stampAt + Long.BYTES + value.limit();
-        order[count++] = (key.position & HIGH_HALF) | record;
+        arrivals[count++] = (key.position & HIGH_HALF) | record;
+        published.setRelease(count);
 
         int slot = slotOf(key);
         int previous = (int) byKey[slot];
@@ -159,17 +177,70 @@ public final class Stage {
         return record == 0;
     }
 
-    /** Gives the keys of the versions in the range, and perhaps of a few beside it. Not during a drain. */
+    /** Gives the keys of the versions in the range, and perhaps of a few beside it. For the writer alone. */
     public void forEachKeyIn(Range range, Consumer<FlatKey> action) {
-        Range wider = new Range(range.first() & HIGH_HALF, range.last() | ~HIGH_HALF);
+        Range wider = wider(range);
         for (int i = 0; i < count; i++) {
-            int record = (int) order[i];
-            if (wider.contains(order[i]) && records.get(record + IS_NOTE) == 0) {
-                byte[] key = new byte[records.getShort(record + KEY_LENGTH)];
-                records.get(record + KEY, key);
-                action.accept(new FlatKey(key, false));
+            int record = (int) arrivals[i];
+            if (wider.contains(arrivals[i]) && records.get(record + IS_NOTE) == 0) {
+                action.accept(new FlatKey(keyOf(record), false));
             }
         }
+    }
+
+    /**
+     * The same, for any thread, of the versions that committed from {@code since} to below {@code before}. Gives up,
+     * and returns false, after {@code limit}.
+     */
+    public boolean changedKeys(Range range, long since, long before, int limit, Collection<ByteString> keys) {
+        Range wider = wider(range);
+        int size = published.getAcquire();
+        int found = 0;
+        for (int i = skipStampsBelow(since, size); i < size && found <= limit; i++) {
+            int record = (int) arrivals[i];
+            if (wider.contains(arrivals[i]) && records.get(record + IS_NOTE) == 0 && !isRemoval(record)) {
+                long commit = Stored.commitAt(values, keyEnd(record) + Long.BYTES);
+                if (commit >= since && commit < before) {
+                    keys.add(UnsafeByteOperations.unsafeWrap(keyOf(record)));
+                    found++;
+                }
+            }
+        }
+        return found <= limit;
+    }
+
+    /** No version committed after its stamp. Stamps rise, except that a removal may have an old one. */
+    private int skipStampsBelow(long stamp, int size) {
+        int low = 0;
+        for (int high = size; low < high; ) {
+            int middle = (low + high) >>> 1;
+            int record = (int) arrivals[middle];
+            if (stamp(record) < stamp && (records.get(record + IS_NOTE) != 0 || !isRemoval(record))) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    /** No version in the stage committed after this. For the writer alone. */
+    public long lastStamp() {
+        return count == 0 ? 0 : stamp((int) arrivals[count - 1]);
+    }
+
+    private boolean isRemoval(int record) {
+        return records.getShort(record + VALUE_LENGTH) == 0;
+    }
+
+    private static Range wider(Range range) {
+        return new Range(range.first() & HIGH_HALF, range.last() | ~HIGH_HALF);
+    }
+
+    private byte[] keyOf(int record) {
+        byte[] key = new byte[records.getShort(record + KEY_LENGTH)];
+        records.get(record + KEY, key);
+        return key;
     }
 
     /** Gives all records by key, and a key's oldest first. Nothing may be added any more. */
@@ -192,7 +263,7 @@ public final class Stage {
 
     private void sort() {
         for (int i = 0; i < count; i++) {
-            order[i] ^= Long.MIN_VALUE;
+            order[i] = arrivals[i] ^ Long.MIN_VALUE;
         }
         Arrays.sort(order, 0, count);
         sorted = 0;
@@ -229,10 +300,15 @@ public final class Stage {
         return Byte.compareUnsigned(records.get(a + KEY + at), records.get(b + KEY + at));
     }
 
-    /** No other thread may be using the stage. */
-    public void reset() {
+    /** The slow half of emptying it. No other thread may be using it, except through {@link #changedKeys}. */
+    public void forgetKeys() {
         Arrays.fill(byKey, 0);
         Arrays.fill(byPosition, 0);
+    }
+
+    /** The other half. No other thread may be using the stage. */
+    public void reset() {
+        published.set(0);
         count = 0;
         end = KEY;
     }

@@ -45,6 +45,11 @@ public final class Stored {
         return bytes.getLong(8);
     }
 
+    /** Of the stored form that begins at that index. */
+    public static long commitAt(ByteBuffer bytes, int index) {
+        return bytes.getLong(index + Long.BYTES);
+    }
+
     public long start() {
         return bytes.getLong(16);
     }

@@ -6,9 +6,12 @@ import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows.Page;
 import io.lhstore.core.io.Rows.Query;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Range;
 import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
-import io.lhstore.storage.rocks.View;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,9 +19,11 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
 
-/** Pages of keys in order. A listing merges its row's staged keys in; a wider scan has the stages drained first. */
+/**
+ * Pages of keys in order. A listing merges its row's staged keys in, and a wider scan has the stages drained first. A
+ * read of changes merges the staged ones with the rows that the {@link ChangeIndex} names.
+ */
 public final class Scans {
     private static final int KEYS_PER_PAGE = 10_000;
 
@@ -44,12 +49,30 @@ public final class Scans {
         if (Keys.ORDER.compare(start, endKey) >= 0) {
             return new Page(List.of(), null);
         }
-        NavigableSet<ByteString> staged = stagedKeys(prefix, query.before());
-        try (View view = View.until(end, null);
-                RocksIterator stored = database.rocks.newIterator(view.options)) {
-            stored.seek(start.toByteArray());
-            return page(stored, new TreeSet<>(staged.subSet(start, true, endKey, false)), query);
+        if (query.since() == 0) {
+            return page(start, end, stagedKeys(prefix, query.before()), null, query);
         }
+        Range range = new Range(Keys.position(start.concat(Keys.startOf(0))), lastPositionBefore(end));
+        Staging.Changed staged = clears.since(writer.drainedStamp()).anyMatch(range::overlaps)
+                ? null
+                : staging.changedKeys(range, query.since(), query.before());
+        if (staged == null) {
+            writer.drainCommitsBefore(query.before());
+            staged = new Staging.Changed(new TreeSet<>(Keys.ORDER), false);
+        }
+        ChangeIndex.Found found = staged.all()
+                ? new ChangeIndex.Found(new LongArrayList(), range.last())
+                : staging.changeIndex.find(range, query.since(), query.limit());
+        if (found == null || found.last() == range.last()) {
+            return page(start, end, staged.keys(), found == null ? null : found.slots(), query);
+        }
+        Page page = page(start, Database.after(found.last()), staged.keys(), found.slots(), query);
+        return page.resume() != null ? page : new Page(page.versions(), Keys.startOf(found.last() + 1));
+    }
+
+    private static long lastPositionBefore(byte[] end) {
+        long position = ByteBuffer.wrap(Arrays.copyOf(end, Keys.POSITION_BYTES)).getLong();
+        return end.length > Keys.POSITION_BYTES ? position : position - 1;
     }
 
     /** On return, each version that the scan needs is in RocksDB, or its key is in the result. */
@@ -77,11 +100,22 @@ public final class Scans {
         return end;
     }
 
-    private Page page(RocksIterator stored, NavigableSet<ByteString> staged, Query query) throws RocksDBException {
+    /** Of the keys in RocksDB it looks only at those in the slots, or at all if that is null. */
+    private Page page(
+            ByteString start, byte[] end, NavigableSet<ByteString> staged, @Nullable LongList slots, Query query)
+            throws RocksDBException {
+        try (StoredKeys stored = new StoredKeys(database, end, slots)) {
+            stored.seek(start);
+            ByteString endKey = UnsafeByteOperations.unsafeWrap(end);
+            return page(stored, staged.subSet(start, true, endKey, false), query);
+        }
+    }
+
+    private Page page(StoredKeys stored, NavigableSet<ByteString> staged, Query query) throws RocksDBException {
         List<Version> versions = new ArrayList<>();
         long size = 0;
-        ByteString storedKey = keyOf(stored);
         for (int seen = 0; ; seen++) {
+            ByteString storedKey = stored.key();
             boolean isStaged =
                     !staged.isEmpty() && (storedKey == null || Keys.ORDER.compare(staged.first(), storedKey) <= 0);
             ByteString key = isStaged ? staged.removeFirst() : storedKey;
@@ -99,7 +133,6 @@ public final class Scans {
             }
             if (key.equals(storedKey)) {
                 stored.next();
-                storedKey = keyOf(stored);
             }
         }
     }
@@ -112,9 +145,5 @@ public final class Scans {
         return query.keysOnly()
                 ? new Version(found.key, found.start(), found.commit(), found.isDeletion() ? null : ByteString.EMPTY)
                 : reader.read(found, query.before());
-    }
-
-    private static @Nullable ByteString keyOf(RocksIterator stored) throws RocksDBException {
-        return Database.hasEntry(stored) ? UnsafeByteOperations.unsafeWrap(stored.key()) : null;
     }
 }

@@ -3,6 +3,7 @@ package io.lhstore.storage.rows;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Encoding;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Range;
 import io.lhstore.storage.memory.Stage;
 import io.lhstore.storage.os.ThreadPriority;
 import io.lhstore.storage.record.FlatKey;
@@ -35,7 +36,13 @@ import org.rocksdb.WriteBatch;
  * crash still keeps a prefix of the writes.
  */
 public final class Staging implements AutoCloseable {
+    /** Keys that changed in the stages. If they are {@code all}, none changed in RocksDB alone. */
+    record Changed(NavigableSet<ByteString> keys, boolean all) {}
+
     private static final int MAX_LISTED_KEYS = 2048;
+    private static final int MAX_CHANGED_KEYS = 4096;
+
+    public final ChangeIndex changeIndex;
 
     private final Database database;
     private final ValueLog values;
@@ -52,13 +59,20 @@ public final class Staging implements AutoCloseable {
     private Stage other;
     private boolean otherIsDraining;
 
+    /** The versions that committed from here on are all in the stages, since a drained one keeps its records. */
+    private long stagedFrom;
+
     private volatile long drainBeganNanos;
     private int longestKey;
 
     /** Once a drain has failed, this stays failed. */
     private volatile CompletableFuture<?> lastDrain = CompletableFuture.completedFuture(true);
 
-    public Staging(Database database, ValueLog values) {
+    public Staging(Database database, ValueLog values) throws RocksDBException {
+        ByteBuffer progress = State.PROGRESS.read(database);
+        long stamp = progress.hasRemaining() ? progress.getLong(Long.BYTES) : 0;
+        stagedFrom = stamp + 1;
+        changeIndex = new ChangeIndex(database, stamp, Stage.capacity(database.tuning.stageBytes) / 2);
         this.database = database;
         this.values = values;
         active = new Stage(arena, database.tuning.stageBytes);
@@ -96,6 +110,21 @@ public final class Staging implements AutoCloseable {
         }
     }
 
+    /** See {@link Stage#changedKeys}. Null if there are too many to sort for one page. */
+    @Nullable
+    Changed changedKeys(Range range, long since, long before) {
+        NavigableSet<ByteString> keys = new TreeSet<>(Keys.ORDER);
+        long held = roles.readLock();
+        try {
+            boolean all = since >= stagedFrom;
+            boolean fit = active.changedKeys(range, since, before, MAX_CHANGED_KEYS, keys)
+                    && (!(all || otherIsDraining) || other.changedKeys(range, since, before, MAX_CHANGED_KEYS, keys));
+            return fit ? new Changed(keys, all) : null;
+        } finally {
+            roles.unlockRead(held);
+        }
+    }
+
     /** For the writer alone. Starts draining the active stage, with the clears and the state that belong to it. */
     void rotate(List<Clears.Clear> clears, Map<State, Encoding> state, Runnable onDrained) {
         long began = System.nanoTime();
@@ -103,6 +132,8 @@ public final class Staging implements AutoCloseable {
         stallNanos.add(System.nanoTime() - began);
         Stage full = active;
         changeRoles(() -> {
+            stagedFrom = Math.max(stagedFrom, other.lastStamp() + 1);
+            other.reset();
             active = other;
             other = full;
             otherIsDraining = true;
@@ -152,12 +183,18 @@ public final class Staging implements AutoCloseable {
                 batch.deleteRange(Stored.stamped(start, clear.stamp()), Stored.stamped(end, clear.stamp()));
                 batch.deleteRange(database.notes, start, end);
             }
+            ChangeIndex.Addition changes = changeIndex.new Addition(batch);
             stage.drainTo((isNote, stamp, key, value) -> {
-                if (clears.isEmpty() || stamp > Clears.stampAt(clears, key.getLong(key.position()))) {
+                long position = key.getLong(key.position());
+                if (clears.isEmpty() || stamp > Clears.stampAt(clears, position)) {
+                    if (!isNote && value.hasRemaining()) {
+                        changes.add(position, Stored.commitAt(value, value.position()));
+                    }
                     longestKey = Math.max(longestKey, key.remaining());
                     add(isNote, key, value);
                 }
             });
+            changes.finish();
             for (Map.Entry<State, Encoding> entry : state.entrySet()) {
                 put(entry.getKey(), entry.getValue());
             }
@@ -168,7 +205,7 @@ public final class Staging implements AutoCloseable {
         }
 
         changeRoles(() -> otherIsDraining = false);
-        stage.reset();
+        stage.forgetKeys();
     }
 
     /**

@@ -1,0 +1,87 @@
+package io.lhstore.storage.rows;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.lhstore.protocol.Keys;
+import io.lhstore.storage.rocks.Database;
+import io.lhstore.storage.rocks.View;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+
+/** The newest versions in RocksDB between two keys: all of them, or those in some slots of the {@link ChangeIndex}. */
+final class StoredKeys implements AutoCloseable {
+    private final @Nullable LongList slots;
+
+    // Absent if there are no slots, as for most of a follower's reads.
+    private final @Nullable View view;
+    private final @Nullable RocksIterator iterator;
+
+    private @Nullable ByteString key;
+    private int slot;
+
+    /** The slots are in order, and null stands for all. */
+    StoredKeys(Database database, byte[] end, @Nullable LongList slots) {
+        this.slots = slots;
+        view = slots != null && slots.isEmpty() ? null : View.until(end, null);
+        iterator = view == null ? null : database.rocks.newIterator(view.options);
+    }
+
+    void seek(ByteString start) throws RocksDBException {
+        if (iterator != null) {
+            ByteString first = slots == null ? start : startOf(slots.getLong(0));
+            iterator.seek((Keys.ORDER.compare(first, start) > 0 ? first : start).toByteArray());
+            settle(iterator);
+        }
+    }
+
+    /** Null at the end. */
+    @Nullable
+    ByteString key() {
+        return key;
+    }
+
+    byte[] value() {
+        return Objects.requireNonNull(iterator).value();
+    }
+
+    void next() throws RocksDBException {
+        Objects.requireNonNull(iterator).next();
+        settle(iterator);
+    }
+
+    /** Goes on to the first key that is in one of the slots. */
+    private void settle(RocksIterator at) throws RocksDBException {
+        while (true) {
+            key = Database.hasEntry(at) ? UnsafeByteOperations.unsafeWrap(at.key()) : null;
+            if (key == null || slots == null) {
+                return;
+            }
+            long own = Keys.position(key) >>> ChangeIndex.SLOT_SHIFT;
+            while (slot < slots.size() && slots.getLong(slot) < own) {
+                slot++;
+            }
+            if (slot == slots.size()) {
+                key = null;
+                return;
+            } else if (slots.getLong(slot) == own) {
+                return;
+            }
+            at.seek(startOf(slots.getLong(slot)).toByteArray());
+        }
+    }
+
+    private static ByteString startOf(long slot) {
+        return Keys.startOf(slot << ChangeIndex.SLOT_SHIFT);
+    }
+
+    @Override
+    public void close() {
+        if (iterator != null) {
+            iterator.close();
+            Objects.requireNonNull(view).close();
+        }
+    }
+}
