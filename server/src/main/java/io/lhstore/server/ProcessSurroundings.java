@@ -58,6 +58,11 @@ record ProcessSurroundings(
     }
 
     @Override
+    public long socketQueueMillis() {
+        return process.socketQueueMillis();
+    }
+
+    @Override
     public int clients() {
         return process.clients();
     }

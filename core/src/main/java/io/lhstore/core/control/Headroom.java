@@ -19,7 +19,7 @@ final class Headroom {
     /** Above this, a node has a queue and holds transactions back. Any other that stays below the next figure helps it. */
     private static final double QUEUED = 1.2;
 
-    private static final double NEARLY_FULL = 0.9;
+    private static final double UNQUEUED = 1.1;
 
     /** For this many reports after it was short of time, it takes nothing, and sheds down to the middle of the band. */
     private static final int WARY_REPORTS = 100;
@@ -60,7 +60,7 @@ final class Headroom {
     }
 
     boolean canRescue(Headroom other, double share) {
-        return other.busy > QUEUED && isKnown() && host.share > 0 && busyWith(share) < NEARLY_FULL;
+        return other.busy > QUEUED && isKnown() && host.share > 0 && busyWith(share) < UNQUEUED;
     }
 
     /** The share of the time. All that have time to spare count as equal. */

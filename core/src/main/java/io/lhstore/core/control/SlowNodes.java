@@ -34,6 +34,10 @@ final class SlowNodes {
     private static final int SLOW_SCORE = 4 * BAD_WINDOW;
     /** Load can explain the lateness of a node that is this busy, unless the usual node is not even a third as busy. */
     private static final double SATURATED = 0.75;
+    /** Up to this many times the limit, a saturated node's lateness may be only the queue that it keeps under overload. */
+    private static final int QUEUE_LIMITS = 4;
+    /** A node that leads less of what it holds has little left to hand over. */
+    private static final double FEW_LEADERS = 0.125;
     /** The longest that a relieved node may take over its hand-overs. It is judged only after them. */
     private static final int WINDOWS_FOR_RELIEF = 7;
 
@@ -149,7 +153,11 @@ final class SlowNodes {
                 continue;
             }
             boolean swamped = loaded && node.window.busy() > SATURATED;
-            int points = hopeless && !node.host.isSlow() ? -1 : points(node, limit, swamped);
+            // The balancer takes leaders off it, as fast as others have room.
+            boolean bottleneck = swamped
+                    && node.lateness() <= QUEUE_LIMITS * limit
+                    && node.host.leaderShare > FEW_LEADERS * node.host.share;
+            int points = (hopeless || bottleneck) && !node.host.isSlow() ? -1 : points(node, limit, swamped);
             node.score = Math.clamp(node.score + points, 0, SLOW_SCORE);
             if (node.score < SLOW_SCORE) {
                 continue;

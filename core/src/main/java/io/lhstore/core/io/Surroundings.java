@@ -38,6 +38,11 @@ public interface Surroundings {
         return 0;
     }
 
+    /** How long a client's frame now waits for another thread, before the node's own can have it. */
+    default long socketQueueMillis() {
+        return 0;
+    }
+
     /** How many clients are connected. */
     default int clients() {
         return 0;

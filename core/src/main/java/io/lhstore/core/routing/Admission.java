@@ -40,7 +40,8 @@ public final class Admission {
         long monotonicMillis = context.clock.monotonic();
         long late = Math.max(0, monotonicMillis - tickedAt - tickMillis);
         tickedAt = monotonicMillis;
-        startDelay.sample(tickedAt, Math.max(late, context.disk.readQueueMillis()));
+        long elsewhere = Math.max(context.disk.readQueueMillis(), context.surroundings.socketQueueMillis());
+        startDelay.sample(tickedAt, Math.max(late, elsewhere));
         if (startDelay.millis() > 0) {
             context.count(Counter.START_DELAY_TICKS);
         }

@@ -51,6 +51,10 @@ public final class LiveProcess {
         return (long) (metrics.busySeconds() * 1e6);
     }
 
+    public long socketQueueMillis() {
+        return network.socketQueueMillis();
+    }
+
     public int clients() {
         return network.clients();
     }

@@ -146,6 +146,10 @@ public final class NettyNetwork implements Network {
         return open == null ? "a client that has gone" : open.remoteAddress();
     }
 
+    public long socketQueueMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(socketThreads.queueNanos(System.nanoTime()));
+    }
+
     public int clients() {
         return seats.clients();
     }

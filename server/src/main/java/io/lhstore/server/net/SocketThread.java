@@ -26,6 +26,8 @@ final class SocketThread extends PacedLoop {
     /** What a parsed frame takes beside its bytes. */
     private static final int FRAME_OVERHEAD_BYTES = 256;
 
+    private record Turn(long nanos, long endedAt) {}
+
     private record Parcel(Connection connection, Frame frame) {}
 
     private final NodeLoop node;
@@ -33,6 +35,7 @@ final class SocketThread extends PacedLoop {
     private final Semaphore backlog = new Semaphore(BACKLOG_BYTES);
 
     private volatile long threadId;
+    private volatile Turn lastTurn = new Turn(0, 0);
 
     // This thread's.
     private List<Parcel> arrived = new ArrayList<>();
@@ -50,6 +53,17 @@ final class SocketThread extends PacedLoop {
 
     long cpuNanos() {
         return threadId == 0 ? 0 : ManagementFactory.getThreadMXBean().getThreadCpuTime(threadId);
+    }
+
+    /** From any thread. A frame waits for about a turn, unless this thread has been idle since the last one. */
+    long queueNanos(long now) {
+        Turn turn = lastTurn;
+        return now - turn.endedAt < 2 * turn.nanos ? turn.nanos : 0;
+    }
+
+    @Override
+    protected void turnTook(long nanos) {
+        lastTurn = new Turn(nanos, System.nanoTime());
     }
 
     void stop() {

@@ -52,6 +52,11 @@ final class SocketThreads {
         return inUse.size();
     }
 
+    /** The longest of any thread. */
+    long queueNanos(long now) {
+        return inUse.stream().mapToLong(thread -> thread.queueNanos(now)).max().orElse(0);
+    }
+
     void sendReplies() {
         started.forEach(SocketThread::sendReplies);
     }

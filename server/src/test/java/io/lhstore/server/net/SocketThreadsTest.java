@@ -31,6 +31,17 @@ class SocketThreadsTest {
         assertThat(settle(onCores(4), 2000, 1, 3)).isEqualTo(2);
     }
 
+    @Test
+    void aThreadsLongTurnCountsAsAQueueUntilItHasBeenIdleForLonger() {
+        SocketThread thread = new SocketThread(loop, (frame, connection) -> {});
+        long turn = TimeUnit.MINUTES.toNanos(1);
+        long before = System.nanoTime();
+        thread.turnTook(turn);
+        assertThat(thread.queueNanos(before)).isEqualTo(turn);
+        assertThat(thread.queueNanos(System.nanoTime() + 2 * turn)).isZero();
+        thread.stop();
+    }
+
     private SocketThreads onCores(int cores) {
         return new SocketThreads(loop, (frame, connection) -> {}, cores);
     }
