@@ -186,6 +186,16 @@ record Scenario(
         settings = sometimes(dice, settings, Setting.NOTIFICATION_BYTES, 1000, 50_000);
         settings = sometimes(dice, settings, Setting.LOCK_BYTES, 3000, 30_000);
         settings = sometimes(dice, settings, Setting.ERASE_MILLIS, 4000, 40_000);
+        settings = sometimes(dice, settings, Setting.ZONE_REPAIR_MILLIS, 1000, 10_000);
+        settings = sometimes(dice, settings, Setting.BULK_PERCENT, 5, 100);
+        settings = sometimes(dice, settings, Setting.DISK_RESERVE_BYTES, 2 << 20, 1 << 30);
+        settings = sometimes(dice, settings, Setting.SLOW_MILLIS, 18, 60);
+        settings = sometimes(dice, settings, Setting.LOAD_FACTOR_PERCENT, 65, 100);
+        settings = sometimes(dice, settings, Setting.LEADERS_PER_NODE, 1, 3);
+        settings = sometimes(dice, settings, Setting.EARLY_SPLIT_BYTES, 500, 1 << 20);
+        settings = sometimes(dice, settings, Setting.SPLITS_AT_ONCE, 1, 64);
+        settings = sometimes(dice, settings, Setting.REPAIRS_PER_NODE, 2, 16);
+        settings = sometimes(dice, settings, Setting.BALANCE_PERCENT, 2, 30);
         if (dice.chance(0.8)) {
             settings = settings.with(Setting.CHECKPOINT_BYTES, dice.scaled(500, 50_000));
         }
