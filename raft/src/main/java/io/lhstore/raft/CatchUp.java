@@ -1,35 +1,64 @@
 package io.lhstore.raft;
 
 /**
- * The pace at which a replica that has fallen behind is sent what it lacks. At full speed, the work of a ten-second
- * absence is done in two, by nodes and disks that the commits need too.
+ * How fast a follower that has fallen behind gains on its group's writers. It is sent no more than twice what they
+ * write: at full speed, the work of a ten-second absence is done in two, by nodes and disks that the commits need too.
+ * And after a long patience they may write no more than three quarters of what it takes: commits need only a majority,
+ * so nothing else would keep them from outrunning it for good.
  */
 final class CatchUp {
-    /** A busy group's replica is sent this many times what is proposed, so it is back in as long as it was away. */
     private static final int TIMES_THE_PROPOSALS = 2;
 
-    /** For all the quiet groups of one leader that lag on one node. */
-    private static final int LEAST_BYTES_PER_MILLI = 16_000;
+    /** What it lacks must shrink by one part in this many of what it takes. */
+    private static final int GAIN_PARTS = 4;
 
-    private long allowed;
+    /** In election times. A process that has just started is slow for about this long. */
+    private static final int PATIENCE = 30;
+
+    private long sendable;
     private long earned;
+    private long behindSince;
+    private long taken;
+    private long mayLack;
+    private boolean outrun;
 
     void proposed(long bytes) {
         earned += TIMES_THE_PROPOSALS * bytes;
-        allowed += TIMES_THE_PROPOSALS * bytes;
-    }
-
-    /** Nothing is saved up, and nothing is owed: even the largest entry goes within a heartbeat. */
-    void beat(long heartbeatMillis, int groupsLagging) {
-        allowed = Math.max(1, LEAST_BYTES_PER_MILLI * heartbeatMillis / groupsLagging - earned);
-        earned = 0;
-    }
-
-    long allowedBytes() {
-        return allowed;
+        sendable += TIMES_THE_PROPOSALS * bytes;
     }
 
     void sent(long bytes) {
-        allowed -= bytes;
+        sendable -= bytes;
+    }
+
+    /**
+     * Call every heartbeat period.
+     *
+     * @param behind whether it is fit and takes entries, but lags
+     * @param takenBytes the log that it has acknowledged, from some fixed point
+     * @param groupsLagging those of this node that lag on that one, and share the least rate
+     */
+    void beat(boolean behind, long takenBytes, long lackingBytes, int groupsLagging, long now, Tuning tuning) {
+        // Nothing is saved up, and nothing is owed: even the largest entry goes within a heartbeat.
+        sendable =
+                Math.max(1, tuning.catchUpBytesPerSecond() * tuning.heartbeatMillis() / 1000 / groupsLagging - earned);
+        earned = 0;
+
+        if (!behind || behindSince == 0) {
+            behindSince = behind ? now : 0;
+        }
+        boolean patient = !behind || now - behindSince < PATIENCE * tuning.electionMillis();
+        long withSlack = lackingBytes + (long) Replication.WINDOW * tuning.appendBytes();
+        mayLack = patient ? withSlack : Math.min(withSlack, mayLack - Math.max(0, takenBytes - taken) / GAIN_PARTS);
+        outrun = lackingBytes > mayLack;
+        taken = takenBytes;
+    }
+
+    long allowedBytes() {
+        return sendable;
+    }
+
+    boolean holdsWritersBack() {
+        return outrun;
     }
 }

@@ -119,7 +119,7 @@ public final class Leader {
     /** Whether new writes should wait, so that a follower which has long been behind can catch up. */
     public boolean isOutrunningFollower() {
         for (Progress follower : members.followers()) {
-            if (follower.backlog.holdsWritersBack()) {
+            if (follower.catchUp.holdsWritersBack()) {
                 return true;
             }
         }
@@ -213,8 +213,7 @@ public final class Leader {
             successor = null;
         }
         for (Progress follower : members.followers()) {
-            follower.catchUp.beat(raft.tuning().heartbeatMillis(), replication.groupsLaggingWith(follower));
-            replication.reviewBacklog(follower);
+            replication.reviewCatchUp(follower);
         }
         List<Integer> fit = members.healthyVoters()
                 .filter(node -> node != members.self.node && host.isFit(node))

@@ -4,7 +4,6 @@ package io.lhstore.raft;
 final class Progress {
     final int node;
     final CatchUp catchUp = new CatchUp();
-    final Backlog backlog = new Backlog();
     boolean voter;
 
     /** The highest index that it acknowledged. A log can shrink, when its node returns with an old disk. */

@@ -53,6 +53,9 @@ public interface RaftHost {
     /** Some followers have not been sent the log up to here. Call {@link Leader#fallBack} a moment later. */
     void heldBack(Leader leader, long index);
 
+    /** A follower that lags has been sent all that its pace allows for now. */
+    default void pausedCatchUp() {}
+
     /** False while the node should leave leading to others, as when its disk hangs. */
     boolean fitToLead();
 }

@@ -126,6 +126,7 @@ final class Replication {
                 && log.bytes(follower.inFlightAfter, follower.sent) < window) {
             long allowed = paced ? follower.catchUp.allowedBytes() : window;
             if (allowed <= 0) {
+                host.pausedCatchUp();
                 return;
             }
             sendBatch(follower, Math.min(raft.tuning().appendBytes(), Math.min(window, allowed)));
@@ -153,17 +154,18 @@ final class Replication {
         host.send(follower.node, append.build());
     }
 
-    int groupsLaggingWith(Progress follower) {
+    private int groupsLaggingWith(Progress follower) {
         return Math.max(1, host.groupsLaggingOn(follower.node));
     }
 
-    void reviewBacklog(Progress follower) {
+    void reviewCatchUp(Progress follower) {
         boolean behind = members.lags(follower)
                 && follower.match.any >= log.oldest()
                 && !members.isSilent(follower)
                 && host.isFit(follower.node);
         long taken = log.offset(follower.match.any);
-        follower.backlog.review(behind, taken, log.offset(log.last()) - taken, host.now(), raft.tuning());
+        follower.catchUp.beat(
+                behind, taken, log.offset(log.last()) - taken, groupsLaggingWith(follower), host.now(), raft.tuning());
     }
 
     /** Whether it was sent an entry that nobody waited for then, and somebody does now. */

@@ -5,8 +5,9 @@ package io.lhstore.raft;
  *
  * @param electionMillis a follower campaigns after one to one and a half times this much silence
  * @param appendBytes the size of one append, unless a single entry is larger
+ * @param catchUpBytesPerSecond what a node that lags may be sent however quiet its groups are
  */
-public record Tuning(long heartbeatMillis, long electionMillis, int appendBytes) {
+public record Tuning(long heartbeatMillis, long electionMillis, int appendBytes, long catchUpBytesPerSecond) {
     private static final int BEATS_PER_REST = 20;
 
     /** How long a group may go without a heartbeat of its own, while its nodes hear each other's beats. */

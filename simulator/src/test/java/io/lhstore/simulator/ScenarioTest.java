@@ -14,9 +14,12 @@ class ScenarioTest {
     @Test
     void seedsDrawEverySetting() {
         Dice dice = new Dice(new SplittableRandom(0));
-        List<Settings> drawn = Stream.generate(() -> Scenario.draw(dice).settings()).limit(1000).toList();
+        List<Settings> drawn = Stream.generate(() -> Scenario.draw(dice).settings())
+                .limit(1000)
+                .toList();
         assertThat(Stream.of(Setting.values())
-                        .filter(setting -> drawn.stream().allMatch(one -> one.get(setting) == Settings.DEFAULTS.get(setting))))
+                        .filter(setting ->
+                                drawn.stream().allMatch(one -> one.get(setting) == Settings.DEFAULTS.get(setting))))
                 .as("settings that Scenario never draws")
                 .isEmpty();
     }

@@ -1,6 +1,7 @@
 package io.lhstore.core.replica;
 
 import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Counter;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.LogEntry;
 import io.lhstore.protocol.wire.LogRecord;
@@ -87,6 +88,11 @@ record ReplicaHost(Replica replica, Context context, Replicas replicas) implemen
     @Override
     public boolean isPrompt(int node) {
         return !replicas.fallbacks.isLate(node) && context.fitness.isFit(node);
+    }
+
+    @Override
+    public void pausedCatchUp() {
+        context.count(Counter.CATCH_UP_PAUSES);
     }
 
     @Override

@@ -35,6 +35,9 @@ import org.slf4j.LoggerFactory;
 
 /** All replicas on this node. No two of them ever claim overlapping ranges. */
 public final class Replicas {
+    /** Entries cost their receiver more than the rows of a snapshot do. */
+    private static final int SNAPSHOT_RATES_PER_CATCH_UP = 4;
+
     final Machine.Loader loader;
     final Tuning tuning;
     final SnapshotSender sender;
@@ -76,7 +79,8 @@ public final class Replicas {
         tuning = new Tuning(
                 context.settings.get(Setting.HEARTBEAT_MILLIS),
                 context.settings.get(Setting.ELECTION_MILLIS),
-                context.settings.getInt(Setting.BATCH_BYTES));
+                context.settings.getInt(Setting.BATCH_BYTES),
+                context.settings.get(Setting.SNAPSHOT_BYTES_PER_SECOND) / SNAPSHOT_RATES_PER_CATCH_UP);
         events = new EventLog(context::now, LoggerFactory.getLogger(Replicas.class)::info);
         warmUp = new WarmUp(tuning);
         leases = new LeaseQuota(context.every(Setting.HEARTBEAT_MILLIS));

@@ -52,6 +52,8 @@ public enum Counter {
     TAIL_BYTES_SPILLED,
     /** Entries read back from the disk for replicas that lag. */
     TAIL_ENTRIES_READ,
+    /** Times that a replica which lags had been sent all that its pace allowed. */
+    CATCH_UP_PAUSES,
     REPLICAS_DISCARDED,
     /** Notifications handed to workers. */
     OBSERVER_TICKETS,
