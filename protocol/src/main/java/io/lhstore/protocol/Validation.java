@@ -5,9 +5,8 @@ import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.HoldOrder;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.RequestOrBuilder;
-import io.lhstore.protocol.wire.Response;
+import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -126,19 +125,23 @@ final class Validation {
     }
 
     static @Nullable String load(RequestOrBuilder request) {
-        List<Response.Entry> entries = request.getLoad().getEntriesList();
-        if (entries.isEmpty() || !entries.get(0).getKey().equals(request.getKey())) {
-            return "a load starts with the key of its request";
-        }
-        ByteString previous = ByteString.EMPTY;
-        for (Response.Entry entry : entries) {
-            if (!Keys.isValid(entry.getKey()) || Keys.ORDER.compare(previous, entry.getKey()) >= 0) {
-                return "a key of the load is malformed or out of order";
-            } else if (entry.getValue().isEmpty() != Notices.isInternal(entry.getKey())
-                    || entry.getValue().size() > Limits.STORED_VALUE_BYTES) {
-                return "a value of the load is malformed or too long";
+        LoadPage page = new LoadPage(request.getLoad().getPage());
+        try {
+            if (!page.next() || !page.key().equals(request.getKey())) {
+                return "a load starts with the key of its request";
             }
-            previous = entry.getKey();
+            ByteString previous = ByteString.EMPTY;
+            do {
+                if (!Keys.isValid(page.key()) || Keys.ORDER.compare(previous, page.key()) >= 0) {
+                    return "a key of the load is malformed or out of order";
+                } else if (page.value().isEmpty() != Notices.isInternal(page.key())
+                        || page.value().size() > Limits.STORED_VALUE_BYTES) {
+                    return "a value of the load is malformed or too long";
+                }
+                previous = page.key();
+            } while (page.next());
+        } catch (UncheckedIOException e) {
+            return "the page of the load is garbled";
         }
         return isRouted(request) ? null : "the bucket or forward count is out of range";
     }

@@ -6,6 +6,7 @@ import static io.lhstore.simulator.world.World.SECOND;
 import com.google.protobuf.ByteString;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Restorations;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -95,10 +96,7 @@ final class RestoreCarrier {
         if (entries.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        Request.Builder request = Request.newBuilder()
-                .setKey(entries.getFirst().getKey())
-                .setLoad(Request.Load.newBuilder().setRound(job.getRound()).addAllEntries(entries));
-        return call(client, request)
+        return call(client, LoadPage.request(entries, job.getRound()))
                 .thenCompose(answer -> load(entries.stream()
                         .dropWhile(entry -> !entry.getKey().equals(answer.getResume()))
                         .toList()));

@@ -9,6 +9,7 @@ import io.lhstore.client.RefusedException;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Restorations;
 import io.lhstore.protocol.Timestamps;
@@ -390,11 +391,10 @@ class RestoreFaultsTest extends Script {
     }
 
     private static Request.Builder load(ClusterJob job, String key, String value) {
-        return request(key, 0)
-                .setLoad(Request.Load.newBuilder()
-                        .setRound(job.getRound())
-                        .addEntries(Response.Entry.newBuilder()
-                                .setKey(Recorded.encode(key))
-                                .setValue(ByteString.copyFromUtf8(value))));
+        Response.Entry entry = Response.Entry.newBuilder()
+                .setKey(Recorded.encode(key))
+                .setValue(ByteString.copyFromUtf8(value))
+                .build();
+        return LoadPage.request(List.of(entry), job.getRound());
     }
 }

@@ -7,6 +7,7 @@ import io.lhstore.client.driver.Driver;
 import io.lhstore.client.driver.Pager;
 import io.lhstore.client.driver.ScanPages;
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.ErrandState;
@@ -79,10 +80,7 @@ public final class Copying {
         if (entries.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        Request.Builder request = Request.newBuilder()
-                .setKey(entries.get(0).getKey())
-                .setLoad(Request.Load.newBuilder().setRound(round).addAllEntries(entries));
-        return cluster.ask(null, request).thenCompose(answer -> {
+        return cluster.ask(null, LoadPage.request(entries, round)).thenCompose(answer -> {
             int next = answer.getResume().isEmpty() ? entries.size() : 1;
             while (next < entries.size() && !entries.get(next).getKey().equals(answer.getResume())) {
                 next++;

@@ -12,12 +12,12 @@ import io.lhstore.core.runtime.SharedRows;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.BucketState;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Commands;
 import io.lhstore.protocol.wire.LogPoint;
-import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.RestoreStep;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -260,12 +260,13 @@ public final class Bucket implements Machine {
     private void fill(BucketCommand.Fill fill) {
         availability.noteLoad();
         long commit = fill.commit();
-        for (Response.Entry entry : fill.page().getEntriesList()) {
-            if (entry.getValue().isEmpty()) {
+        LoadPage entry = new LoadPage(fill.page());
+        while (entry.next()) {
+            if (entry.value().isEmpty()) {
                 // A copy, or it would keep its whole page in memory.
-                pending.restore(ByteString.copyFrom(entry.getKey().toByteArray()), commit);
+                pending.restore(ByteString.copyFrom(entry.key().toByteArray()), commit);
             } else {
-                rows.change(new RowChange.Version(entry.getKey(), commit - 1, commit, entry.getValue()));
+                rows.change(new RowChange.Version(entry.key(), commit - 1, commit, entry.value()));
             }
         }
         newest = Math.max(newest, commit);

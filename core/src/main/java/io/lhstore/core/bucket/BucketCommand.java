@@ -7,7 +7,6 @@ import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Command.Kind;
 import io.lhstore.protocol.wire.NoticeList;
 import io.lhstore.protocol.wire.ObserverSet;
-import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.RestoreStep;
 import java.util.List;
 import java.util.Objects;
@@ -27,7 +26,7 @@ public sealed interface BucketCommand {
     record Load(RowChange.Version version) implements BucketCommand {}
 
     /** A page of a backup. Its keys had no locks and notify no observer, and its notices become pending. */
-    record Fill(long commit, Request.Load page) implements BucketCommand {}
+    record Fill(long commit, ByteString page) implements BucketCommand {}
 
     record Step(RestoreStep step) implements BucketCommand {}
 
@@ -56,7 +55,7 @@ public sealed interface BucketCommand {
             case LOAD ->
                 new Load(new RowChange.Version(
                         command.getKey(), command.getStart(), command.getCommit(), command.getValue()));
-            case FILL -> new Fill(command.getCommit(), Messages.parse(Request.Load.parser(), command.getValue()));
+            case FILL -> new Fill(command.getCommit(), command.getValue());
             case STEP -> new Step(Messages.parseCopy(RestoreStep.parser(), command.getValue()));
             case FENCE -> new RaiseFence(command.getStart());
             case HORIZON -> new RaiseHorizon(command.getStart());
@@ -97,8 +96,8 @@ public sealed interface BucketCommand {
                         .setCommit(version.commit())
                         .setValue(Objects.requireNonNull(version.value()))
                         .build();
-            case Fill(long commit, Request.Load page) ->
-                of(Kind.FILL).setCommit(commit).setValue(page.toByteString()).build();
+            case Fill(long commit, ByteString page) ->
+                of(Kind.FILL).setCommit(commit).setValue(page).build();
             case Step(RestoreStep step) ->
                 of(Kind.STEP).setValue(step.toByteString()).build();
             case RaiseFence(long fence) -> of(Kind.FENCE).setStart(fence).build();

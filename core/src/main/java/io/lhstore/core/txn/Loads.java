@@ -9,14 +9,14 @@ import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.LoadPage;
+import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Restorations;
 import io.lhstore.protocol.wire.ClusterJob;
-import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.protocol.wire.RestorePlan.Phase;
 import io.lhstore.protocol.wire.RestoreStep;
-import java.util.List;
 
 /**
  * Commits the pages of a restore. The bucket is closed and was empty, so no key needs a check. All have one timestamp,
@@ -62,16 +62,11 @@ final class Loads {
     }
 
     private void commit(Call call, long timestamp) {
-        Request.Load page = call.request().getLoad();
-        List<Response.Entry> all = page.getEntriesList();
-        int end = all.size();
-        while (!bucket.range().contains(Keys.position(all.get(end - 1).getKey()))) {
-            end--;
-        }
-        ByteString resume = end < all.size() ? all.get(end).getKey() : ByteString.EMPTY;
-        if (end < all.size()) {
-            page = Request.Load.newBuilder().addAllEntries(all.subList(0, end)).build();
-        }
+        ByteString whole = call.request().getLoad().getPage();
+        Range range = bucket.range();
+        LoadPage entries = new LoadPage(whole);
+        ByteString page = whole.substring(0, entries.skipWhile(key -> range.contains(Keys.position(key))));
+        ByteString resume = entries.key();
         // The page's notices may be for observers that this table is the first to have.
         jobs.tick();
         Batch batch = proposals.add(new BucketCommand.Fill(timestamp, page), null);

@@ -1,0 +1,47 @@
+package io.lhstore.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LoadPageTest {
+    private final List<Response.Entry> entries = IntStream.range(0, 3)
+            .mapToObj(column -> Response.Entry.newBuilder()
+                    .setKey(Keys.encode(new byte[] {'r'}, new byte[] {(byte) column}))
+                    .setValue(ByteString.copyFrom(new byte[200]))
+                    .build())
+            .toList();
+
+    @Test
+    void aPageIsCutBeforeAnyKey() {
+        for (int kept = 1; kept <= entries.size(); kept++) {
+            ByteString resume = kept < entries.size() ? entries.get(kept).getKey() : ByteString.EMPTY;
+            LoadPage page = new LoadPage(page(entries));
+            int bytes = page.skipWhile(key -> !key.equals(resume));
+            assertThat(page(entries).substring(0, bytes)).isEqualTo(page(entries.subList(0, kept)));
+            assertThat(page.key()).isEqualTo(resume);
+        }
+    }
+
+    @Test
+    void aPageThatEndsWithinAnEntryOrIsOutOfOrderIsRefused() {
+        ByteString page = page(entries);
+        Request.Builder request = LoadPage.request(entries, 1);
+        for (int bytes = 0; bytes <= page.size(); bytes++) {
+            request.getLoadBuilder().setPage(page.substring(0, bytes));
+            boolean whole = bytes > 0 && bytes % (page.size() / entries.size()) == 0;
+            assertThat(Validation.load(request) == null).isEqualTo(whole);
+        }
+        assertThat(Validation.load(LoadPage.request(List.of(entries.get(1), entries.get(0)), 1)))
+                .contains("out of order");
+    }
+
+    private static ByteString page(List<Response.Entry> entries) {
+        return LoadPage.request(entries, 1).getLoad().getPage();
+    }
+}
