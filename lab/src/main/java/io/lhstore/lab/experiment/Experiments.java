@@ -20,6 +20,8 @@ import picocli.CommandLine.Command;
             Overload.class,
             LargeInputs.class,
             Fill.class,
+            ChangedShare.class,
+            Following.class,
         })
 public final class Experiments {
     private Experiments() {}
