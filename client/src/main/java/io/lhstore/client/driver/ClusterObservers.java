@@ -26,10 +26,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.TreeMap;
@@ -239,6 +241,7 @@ public final class ClusterObservers implements Observers {
     private final class PendingNotices extends Spliterators.AbstractSpliterator<ByteString> {
         private final BlockingTransaction snapshot;
         private Iterator<ByteString> notices = Collections.emptyIterator();
+        private Set<ByteString> inMemory = Set.of();
         private Iterator<Entry> pages = Collections.emptyIterator();
         private final long last;
         private long position;
@@ -255,12 +258,16 @@ public final class ClusterObservers implements Observers {
         public boolean tryAdvance(Consumer<? super ByteString> action) {
             while (!notices.hasNext()) {
                 if (pages.hasNext()) {
-                    notices = Backlogs.noticesIn(pages.next().value()).iterator();
+                    // One that was spilled between the two looks is in both, and must not be run twice.
+                    notices = Backlogs.noticesIn(pages.next().value()).stream()
+                            .filter(notice -> !inMemory.contains(notice))
+                            .iterator();
                 } else if (lastBucket) {
                     return false;
                 } else {
                     long timestamp = snapshot.timestamp();
                     BucketBacklog bucket = driver.await(engine -> Backlogs.of(engine, position, timestamp));
+                    inMemory = new HashSet<>(bucket.getNoticesList());
                     notices = bucket.getNoticesList().iterator();
                     pages = snapshot.list(Notices.ledger(position), ByteString.EMPTY)
                             .iterator();
