@@ -78,7 +78,7 @@ final class RecoveryReports {
 
     private static String doubt(Loss loss) {
         if (!Groups.isBucket(loss.group())) {
-            return "no data";
+            return loss.group() == Groups.ORACLE ? "no data" : "its last changes of observers, holds and settings";
         }
         if (loss.survivor() == 0) {
             return "all its keys";

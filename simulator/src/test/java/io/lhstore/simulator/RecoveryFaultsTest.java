@@ -716,6 +716,35 @@ class RecoveryFaultsTest extends Script {
         assertThat(get(key)).isEqualTo("kept");
     }
 
+    @Test
+    void aChildWhoseSecondVoterWaitsForTheLostParentIsRebuiltToo() {
+        startWith(3, 1);
+        String key = keyIn(1, 2, "k");
+        Hold<RaftMessage> entries = hold(
+                        RaftMessage.class, message -> message.getGroup() == 0 && message.getEntriesCount() > 0)
+                .to(survivor.port());
+        Hold<PeerMessage> copies = hold(
+                PeerMessage.class,
+                message ->
+                        message.hasSnapshotPart() && message.getSnapshotPart().getGroup() == 0);
+        growTo(2);
+        put(key, "kept");
+        Host newcomer = cluster.add(Member.Role.ANY);
+        eventually("it has joined", () -> cluster.member(newcomer).isPresent());
+        drain(doomed.getLast());
+        eventually("the child has moved", () -> !cluster.layout.replicas(1).contains(id(doomed.getLast())));
+        assertThat(cluster.layout.replicas(1)).contains(id(survivor), id(newcomer));
+        doomed.forEach(Host::destroy);
+        entries.stopCatching();
+        copies.stopCatching();
+        cluster.add(Member.Role.ANY);
+
+        assertThat(recover().rebuilt)
+                .extracting(Loss::group, Loss::survivor)
+                .containsExactly(tuple(0, id(survivor)), tuple(1, id(newcomer)));
+        assertThat(get(key)).isEqualTo("kept");
+    }
+
     private void startWithTheLeaderSurviving() {
         start(8, BUCKETS);
         survivor = leader(0);

@@ -119,6 +119,7 @@ final class Losses {
     private boolean isSame(LostGroup planned, LostGroup now) {
         Copy survivor = survivors.get(now.getGroup());
         return planned.getSurvivor() == now.getSurvivor()
+                && (planned.getStalled() || !now.getStalled())
                 && planned.getLevel() >= now.getLevel()
                 && nodes.containsKey(planned.getHost())
                 && Generations.of(planned.getIndex()) == Generations.of(now.getIndex())
@@ -259,7 +260,13 @@ final class Losses {
         if (led.contains(group) && 2 * down.stream().filter(lost::contains).count() >= voters.size()) {
             obstacles.add(Groups.name(group) + " has a leader, which hears from nodes that are named as lost");
         }
-        if (led.contains(group) || (mayElect && !orphan)) {
+        long waiting = voters.stream()
+                .filter(id -> !emptied.contains(id) && awaitsLostAncestor(id, group))
+                .count();
+        // It may keep its leader, but commits nothing, not even the end of its old transactions that a recovery waits
+        // for.
+        boolean stalled = mayElect && !orphan && waiting > 0 && 2 * (intact - waiting) <= voters.size();
+        if (!stalled && (led.contains(group) || (mayElect && !orphan))) {
             return;
         }
         // Any node may have the newest table, or know of the highest timestamp.
@@ -291,6 +298,7 @@ final class Losses {
                 .setLevel(level)
                 .setHost(host(group, survivor, emptied))
                 .setIndex(placement.getConfigIndex())
+                .setStalled(stalled)
                 .addAllDown(down)
                 .addAllEmptied(emptied);
         if (survivor != null) {
@@ -301,6 +309,20 @@ final class Losses {
                     .setSinceMillis(survivor.replica.getWrittenMillis());
         }
         losses.add(loss.build());
+    }
+
+    /** Whether the node has missed the bucket's split from a lost one. Until that is rebuilt, it takes no copy of this one. */
+    private boolean awaitsLostAncestor(int node, int bucket) {
+        for (int child = bucket; child > 0; child = Lh.parent(child)) {
+            int parent = Lh.parent(child);
+            int split = Lh.level(child);
+            if (survivors.containsKey(parent)
+                    && copies.getOrDefault(parent, List.of()).stream()
+                            .anyMatch(copy -> copy.node == node && copy.replica.getLevel() <= split)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The lost parent's survivor, if that never heard of the split and so still has the bucket's rows. */

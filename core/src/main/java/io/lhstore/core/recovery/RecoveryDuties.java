@@ -13,6 +13,7 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RecoveryPlans;
 import io.lhstore.protocol.wire.Lineage;
+import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.RecoveryReport;
@@ -106,11 +107,13 @@ public final class RecoveryDuties {
             case GAUGING -> report.setHighest(highWater.gauge(replicas));
             case TIMING -> rebuilder.rebuildOracle();
             case SEALING -> {
+                // Any later, and its ancestor's rebuilding could give it back a majority that has not been sealed.
+                rebuilder.rebuildBuckets(LostGroup::getStalled);
                 rebuilder.lostBuckets().forEach(lost -> findings.done.add(Range.of(lost.getGroup(), lost.getLevel())));
                 forEachLed(locks::seal);
             }
             case REBUILDING -> {
-                rebuilder.rebuildBuckets();
+                rebuilder.rebuildBuckets(_ -> true);
                 forEachLed((bucket, service) -> locks.settle(bucket, service, findings) && isInTable(bucket));
             }
             case SEARCHING -> search();

@@ -15,12 +15,14 @@ import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Table;
+import io.lhstore.raft.Leader;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,12 +61,21 @@ public final class Rebuilder {
         }
         Replica replica = replicas.encounter(lost.getGroup());
         int leader = replica.raft().leaderId();
-        return (leader == 0 || (leader == context.self() && replica.service() == null))
+        return (leader == 0 || (leader == context.self() && !canCommit(replica, lost)))
                 && replica.raft().lastIndex() < first
                 && (replica.machine() == null
                         || !Generations.isReplaced(
                                 lost.getIndex(), replica.raft().lastIndex()))
                 && !replicas.mover.isReplaced(lost.getGroup(), lost.getIndex());
+    }
+
+    private static boolean canCommit(Replica replica, LostGroup lost) {
+        Leader leader = replica.raft().leading();
+        List<Integer> voters = replica.raft().configuration().getVotersList();
+        return replica.service() != null
+                && leader != null
+                && (!lost.getStalled()
+                        || 2 * voters.stream().filter(leader::isHealthy).count() > voters.size());
     }
 
     /** Without those whose survivor no longer has what the operator was shown, as after the loss of this disk too. */
@@ -110,8 +121,8 @@ public final class Rebuilder {
         }
     }
 
-    public void rebuildBuckets() {
-        List<LostGroup> buckets = lostBuckets();
+    public void rebuildBuckets(Predicate<LostGroup> due) {
+        List<LostGroup> buckets = lostBuckets().stream().filter(due).toList();
         buckets.forEach(lost -> levels.put(lost.getGroup(), lost.getLevel()));
         Set<Integer> bare = new HashSet<>();
         for (LostGroup lost : buckets) {
@@ -136,6 +147,7 @@ public final class Rebuilder {
     /** What the survivor has acknowledged may have been committed without its hearing so, a split included. */
     private void catchUp(int group, int level) {
         Replica replica = replicas.encounter(group);
+        replica.pause();
         replica.salvageLog();
         Machine machine = replica.machine();
         for (int split = level; machine != null && split < machine.level(); split++) {
