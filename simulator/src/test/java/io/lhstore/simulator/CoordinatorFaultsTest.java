@@ -72,6 +72,20 @@ class CoordinatorFaultsTest extends Script {
     }
 
     @Test
+    void secondariesAreCommittedWithoutAnswers() {
+        Host coordinator = startWithRelay();
+        Hold<Request> answerWanted = hold(
+                        Request.class, request -> Moment.SECONDARY.test.test(request) && request.getId() != 0)
+                .from(coordinator.port());
+        assertThat(await(ask(coordinator, commitOf(timestamp(), "v", PRIMARY, OTHER))).getCode())
+                .isEqualTo(Code.OK);
+        seconds(1);
+        assertThat(values(PRIMARY, OTHER)).containsOnly("v");
+        assertThat(answerWanted.hasCaught()).isFalse();
+        assertThat(counter("lock_waits")).isZero();
+    }
+
+    @Test
     void aLateCommitTakesNoEffectOnceItsOutcomeWasTold() {
         start(3, BUCKETS);
         long start = timestamp();

@@ -71,10 +71,11 @@ public final class Router {
     }
 
     public void fromPeer(int node, Request request) {
-        accept(
-                request,
-                Source.PEER,
-                response -> context.outbox.send(node, response.build(), () -> fromPeer(node, request)));
+        accept(request, Source.PEER, response -> {
+            if (request.getId() != 0) {
+                context.outbox.send(node, response.build(), () -> fromPeer(node, request));
+            }
+        });
     }
 
     public void answered(Response response) {
@@ -264,11 +265,16 @@ public final class Router {
             call.reply(refusal);
             return;
         }
-        call.forwardedTo = node;
-        call.forwardId = ++lastForwardId;
-        call.forwardedAt = context.now();
-        call.view = context.layout.version();
-        forwarded.put(call.forwardId, call);
+        if (call.source == Source.COORDINATOR && request.getId() == 0) {
+            // A secondary commit. Asking for an answer would hurry its entry, and if it is lost the resolver makes up for it.
+            call.reply(Code.OK);
+        } else {
+            call.forwardedTo = node;
+            call.forwardId = ++lastForwardId;
+            call.forwardedAt = context.now();
+            call.view = context.layout.version();
+            forwarded.put(call.forwardId, call);
+        }
         context.outbox.send(
                 node,
                 request.toBuilder()
