@@ -101,6 +101,7 @@ the [manual](../README.md#manual) describes the product.
 |---|---|
 | [admission-refusals.patch](admission-refusals.patch) | `d0c0d8d` |
 | [backup-packed-pages.patch](backup-packed-pages.patch) | `5bde250` |
+| [coordinator-variants.patch](coordinator-variants.patch) | `6fb4e82` |
 | [scale-pace.patch](scale-pace.patch) | `d1c0f9a` |
 | [scale-stalls.patch](scale-stalls.patch) | `bda95fc` |
 | [speed-low-priority.patch](speed-low-priority.patch) | `ccb1a46` |

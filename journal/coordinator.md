@@ -40,34 +40,55 @@ A coordinator can't know a value's size before it has come. It keeps values up t
 
 Five planted bugs (`shared-commit-*`) were each caught within 200 seeds, and by `CoordinatorFaultsTest`.
 
-## Measured
+## First measured
 
-One machine, three nodes on 12 cores, 2,000 `Store`s, `crawl` on 200,000 pages, trials of 5 s (2 s at 512), three rounds in turns. Every answer was checked, and none was wrong.
-
-| closed loop, the same code | direct | coordinated |
-|---|---|---|
-| 512 at once, a second | 19,453, 19,336, 20,786 | 20,490, 21,808, 22,347 |
-| Server CPU a commit, µs | 427, 394, 363 | 281, 288, 267 |
-| 1,024 at once, a second | 24,483, 26,457, 25,493 | 24,155, 28,054, 27,115 |
-| Server CPU a commit, µs | 416, 373, 373 | 324, 266, 286 |
-
-| | 0.2.0 | with coordinators | ratio |
-|---|---|---|---|
-| `crawl` a second within 50 ms | 11,675, 25,631, 11,385 | 16,803, 20,836, 23,177 | 1.44, **0.81**, 2.04 |
-| Seconds that the machine waited for its host | 127, 1, 86 | 40, 3, 1 | |
-| `hot` from two `Store`s on five nodes, which stay direct | 12,745, 13,591, 13,193 | 11,677, 12,166, 14,945 | 0.92, **0.90**, 1.13 |
-
-The two good `crawl` ratios come from rounds in which the host starved 0.2.0. In the one quiet round it was faster. In three trials at or above the peak, the coordinated p99 rose to 320 to 440 ms, where
-0.2.0's worst was 141. We have not traced that. PostgreSQL was not run again.
-
-So it saves 22 to 34% of the servers' CPU, but that did not become a higher rate. Our guess is that the three loops are the limit: the frames that it saves were the socket
-threads' work, while the steps are now the loop's. Running the engine on the socket threads is the next thing to try.
+One machine, three nodes on 12 cores, 2,000 `Store`s, `crawl` on 200,000 pages, three rounds in turns. Closed loops of 512 and 1,024 cost the servers 266 to 324 µs a commit
+coordinated, against 363 to 427 direct. But the search within 50 ms gave 1.44, **0.81** and 2.04 times 0.2.0, and the two good ratios came from rounds in which the host starved 0.2.0. In three trials
+at or above the peak, the coordinated p99 rose to 320 to 440 ms, where 0.2.0's worst was 141. So the Java client stayed direct until that was traced.
 
 On 24 separate machines of 4 cores, with 400 clients at 6,000 a second, one run each, the median generator had a p50 of 31 ms and a p99 of 63 ms direct, against 43 and 81 ms coordinated. So the crossover is below 24 nodes, and
 far below what counting frames gave. No smaller cluster of separate machines was measured. The client's limit of six nodes, and its others, are cautious choices and not measured crossovers.
 
+## The tail was saturation
+
+Separate runs differ by more than the variants do, so from here on the variants were switched inside one run, on one warm cluster, with trials of 2 or 3 s.
+[The patch](coordinator-variants.patch) has the switches and the program that drives them. Every answer was checked, and none was wrong.
+
+| offered, a second | direct: p50, p99, ms | coordinated | coordinated, with no start delay |
+|--:|--:|--:|--:|
+| 20,000 | 22, 31 | 16, 27 | |
+| 24,000 | 27, 109 | 33, 254; in another run 29, 62 | |
+| 28,000 | 137, 328 | 167, 391 | 115, 225 |
+
+Direct clients have the same tail at the same rates. A search starts at the closed-loop peak, so its first trials are in overload, and their p99 is only the length of a queue that grows.
+Nothing stalls. The limit is the three loops: at 27,000 a second and 100 µs a commit each is 90% busy, while five of the twelve cores idle.
+
+## Getting work off the loops
+
+A loop's profile is flat, and mostly cache misses. The coordinator's engine is about a fifth of it, the peers' sockets another fifth, applying entries an eighth, and reads a twelfth.
+Each row has two closed-loop trials with 768 at once, and CPU is in µs for a commit.
+
+| three nodes | a second | loops | socket threads | kept |
+|---|--:|--:|--:|---|
+| Direct | 25,700, 22,600 | 86, 93 | 157, 170 | |
+| Coordinated | 27,600, 25,800 | 98, 105 | 77, 84 | yes |
+| The peers' sockets on a thread of their own | 25,500, 23,800 | 88, 94 | 102, 108 | no |
+| That, and no reads on the loop | 26,000, 24,100 | 84, 92 | 105, 111 | no |
+| *Another run:* coordinated | 25,000, 27,300 | 108, 99 | 82, 80 | |
+| Engines on two socket threads, sending through their node's router | 27,600, 26,800 | 94, 95 | 101, 104 | no |
+| Engines on two socket threads, with their own table and connections | **30,300, 31,900** | 76, 72 | 118, 112 | no |
+| Two busy direct clients, for comparison (one trial) | 36,400 | 57 | | |
+
+**A wrong guess:** that moving the engine would free its fifth. It frees about half of that, since fourteen requests and their answers then cross between cores in place of two. Twice as much goes to
+*forwarding*: two requests in three pass through a second loop.
+
+Only engines with their own connections avoid that. They gave a fifth more at the peak, and at 28,000 offered a p99 of 53 and 61 ms. We did not keep them. Their sending is outside the
+[two-forward fence](two-forward-fence.md), so a request could take three hops or be refused in a run without faults. They would also be a second coordinator beside the loop's, which a node needs at low load, and one that the simulator
+can't run. And more nodes on the same cores give about as much with no code: five did 29,200 and 23,800 coordinated, against 18,000 and 19,600 direct, on a host that was short of CPU.
+
+Reading the forwarded path did show one waste. Forwarding gave each secondary commit an id, so its leader hurried the entry and sent an answer that nobody read. They now go unanswered, as a direct client's do.
+
 ## The decision
 
-The Java client stays direct by default. We first switched it on the closed-loop figures, which was too early: the search within 50 ms did not confirm them, and coordination
-costs a hop and lets an unknown commit take effect later. Thin clients need the coordinator anyway. The rule by which a client would choose (`Options.Path.CHOSEN`) runs in the seeds, and no public
-setting selects it.
+The Java client chooses by the rule. In a small, crowded cluster it has the shorter tail at the same rate, the higher peak, and a quarter less CPU at both ends. The price is a hop, and
+that a commit whose outcome is unknown may take effect later. [The manual](../docs/performance.md) has the closing figures. They have not been repeated on two to six separate machines.

@@ -92,6 +92,26 @@ a small burst. On 33 two-core machines at 7,500 a second from 100 stores, switch
 The released version had 131 and 270 ms there over a whole run. Those machines were about 85% busy, mostly with the tunnel that carried their packets, and no gap changed that much.
 A forced rest of 1 ms gave 80 ms in that run, and nothing in a second one.
 
+## What each regulator gains
+
+Measured again with [a node as coordinator](coordinator.md), each switched off alone inside one run on 12 cores. Each cell has the trials of 2 or 3 s in order.
+
+| regulator | load | with | without |
+|---|---|--:|--:|
+| `SocketThreads` | 2,000 direct stores, a second | 25,700, 22,600 | 9,000, 8,700 |
+| | Coordinated | 27,600, 25,800 | 16,100, 17,800 |
+| `Lanes` | `crawl` from one store | 47,900, 51,500 | 32,300, 35,500 |
+| | `read` from one store | 122,000 | 44,300 |
+| | `crawl` from two stores | 41,400, 48,400, 48,100 | **49,800, 54,000, 52,300** |
+| `Restraint` | `hot`, 256 at once: a second (p99, ms) | 14,800 (120), 14,100 (121) | 15,400 (664), 14,200 (676) |
+| `FlushPolicy`: the answers' wait | 2,000 direct stores | 25,700, 22,600 | 23,700, 23,500 |
+| The loop's rest | The same; loops' µs a commit | 86, 93 | 96, 103 |
+
+`Lanes` opens a second thread sooner than two stores need it, which costs them a tenth. Opening at 92% busy and not 65% gave them 52,500, but `read` from one store only 72,100, so the threshold stays.
+The flush policy's waits move the rate by less than the noise of such trials. Their gains are those in the tables above, and in [its own entry](flush-policy.md).
+
+`Lanes` and `SocketThreads` share work among real threads, which the simulator does not have. Only their rules have tests of their own.
+
 ## Overload
 
 Superseded by [admission.md](admission.md): the client's window is gone.

@@ -25,6 +25,23 @@ first is repeated, and after the second nothing succeeds. A file system that ref
 An append costs about 50 µs plus 0.3 µs a KB, so the number of syncs decides the log's share: 5.5% of a node's CPU at
 15,000 crawl commits a second, with the encoding.
 
+## The third sync of an idle commit
+
+A commit needs two syncs in a row, and one with several keys waits for three. Each leader starts to sync its own lock at once. A moment later the other leaders' locks arrive, for which it is a follower,
+and those wait for that sync to end before theirs begins.
+
+A leader's own sync matters only once a follower has answered, so it could wait a little for them. In the simulator, with syncs of 5 ms and hops of 50 µs, the median commit of five keys took 18.0 ms, and 13.6 with
+a wait of 250 µs; one key took 12.4. On a real disk with syncs of a few hundred microseconds, switched in one run, the median idle `crawl` was:
+
+| wait | ms |
+|---|---|
+| None | 2.21, 2.34, 2.42 |
+| 100 µs | 2.27, 2.18, 2.43 |
+| 250 µs | 2.45, 2.46, 2.74 |
+
+The timer's wake-up costs what the sync did. So it is only [a patch](coordinator-variants.patch), for an idle cluster on slow disks. Two syncs at once were not tried: a later batch could then be durable behind a torn one, which
+replay takes for damage. In a profile of an idle commit, over half of the loops' time is wake-ups and system calls, and no method of ours has 2%.
+
 ## How to preallocate
 
 | option | verdict |
