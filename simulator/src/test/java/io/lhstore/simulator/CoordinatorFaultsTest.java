@@ -77,7 +77,8 @@ class CoordinatorFaultsTest extends Script {
         Hold<Request> answerWanted = hold(
                         Request.class, request -> Moment.SECONDARY.test.test(request) && request.getId() != 0)
                 .from(coordinator.port());
-        assertThat(await(ask(coordinator, commitOf(timestamp(), "v", PRIMARY, OTHER))).getCode())
+        assertThat(await(ask(coordinator, commitOf(timestamp(), "v", PRIMARY, OTHER)))
+                        .getCode())
                 .isEqualTo(Code.OK);
         seconds(1);
         assertThat(values(PRIMARY, OTHER)).containsOnly("v");

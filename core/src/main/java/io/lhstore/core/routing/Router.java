@@ -266,7 +266,8 @@ public final class Router {
             return;
         }
         if (call.source == Source.COORDINATOR && request.getId() == 0) {
-            // A secondary commit. Asking for an answer would hurry its entry, and if it is lost the resolver makes up for it.
+            // A secondary commit. Asking for an answer would hurry its entry, and if it is lost the resolver makes up
+            // for it.
             call.reply(Code.OK);
         } else {
             call.forwardedTo = node;
