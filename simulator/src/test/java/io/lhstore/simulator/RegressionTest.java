@@ -4,6 +4,7 @@ import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.control.Controller;
+import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.FeatureLevel;
 import io.lhstore.protocol.Groups;
@@ -40,6 +41,25 @@ class RegressionTest extends Script {
         seconds(30);
 
         assertThat(counter("elections_won")).isEqualTo(elections);
+    }
+
+    @Test
+    void theTailsOfManyBucketsGoToTheDiskTogether() {
+        settings = settings.with(Setting.TAIL_BYTES, 1);
+        start(3, 200);
+        cluster.host(3).crash();
+        seconds(3);
+        cluster.host(1).hang(List.of(Lane.WRITE));
+        await(write(someone, "v", IntStream.range(0, 400).mapToObj(i -> i + "/").toArray(String[]::new)));
+        seconds(1);
+        cluster.host(1).hang(List.of());
+
+        // The time for 30 tasks.
+        world.run(3 * MILLI);
+        long spilled = counter("tail_bytes_spilled");
+        world.run(50 * MILLI);
+        assertThat(counter("tail_bytes_spilled")).isPositive().isEqualTo(spilled);
+        cluster.host(3).start();
     }
 
     @Test

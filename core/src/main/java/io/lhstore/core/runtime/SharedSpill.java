@@ -15,6 +15,8 @@ public final class SharedSpill {
     private final Environment environment;
     private final Counters counters;
     private final long reserveBytes;
+    private final List<Write> unwritten = new ArrayList<>();
+    private boolean writing;
     private long lastNumber;
     private long spilledBytes;
 
@@ -34,24 +36,48 @@ public final class SharedSpill {
         long bytes = entries.stream().mapToLong(LogEntry::getSerializedSize).sum();
         Run run = new Run(bytes, afterRead);
         spilledBytes += bytes;
+        unwritten.add(new Write(run, entries, refused));
+        startWriting();
+        return run;
+    }
+
+    /** All that has gathered goes as one task: a task for each replica would keep the rows waiting behind thousands. */
+    private void startWriting() {
+        if (writing || unwritten.isEmpty()) {
+            return;
+        }
+        writing = true;
+        List<Write> batch = List.copyOf(unwritten);
+        unwritten.clear();
         // The rows come first: they are left as much room as is taken here, well above the reserve.
         long roomNeeded = 2 * reserveBytes + spilledBytes;
         environment
                 .workers()
                 .run(
                         Lane.WRITE,
-                        () -> environment.log().freeBytes() > roomNeeded
-                                && environment.spill().put(run.number, entries),
-                        stored -> {
-                            if (stored) {
-                                counters.add(Counter.TAIL_BYTES_SPILLED, bytes);
-                            } else {
-                                refused.run();
-                            }
-                            run.written();
+                        () -> batch.stream().map(write -> put(write, roomNeeded)).toList(),
+                        outcomes -> {
+                            writing = false;
+                            outcomes.forEach(Runnable::run);
+                            startWriting();
                         });
-        return run;
     }
+
+    /** Returns what to do on the node's thread. */
+    private Runnable put(Write write, long roomNeeded) {
+        boolean stored = environment.log().freeBytes() > roomNeeded
+                && environment.spill().put(write.run.number, write.entries);
+        return () -> {
+            if (stored) {
+                counters.add(Counter.TAIL_BYTES_SPILLED, write.run.bytes);
+            } else {
+                write.refused.run();
+            }
+            write.run.written();
+        };
+    }
+
+    private record Write(Run run, List<LogEntry> entries, Runnable refused) {}
 
     private final class Run implements SpilledEntries {
         private final long number = ++lastNumber;
