@@ -154,3 +154,9 @@ An overdue move now drops its lost nodes first. Dropping them from every target 
 In seeds 113165 and 117825 a node came back with an old disk and a clock that had been set back, so its start had a lower number than the dead one's. That should cost one more start.
 But the network repeated the dead start's frames for seconds, its peers took them for signs of life, and the node exited for good as a twin. Frames now carry their sender's uptime,
 and a frame shows life only as far as that has advanced. A challenge and its answer would have been exact, for two more kinds of message.
+
+## Moves that waited behind spills
+
+Seed 127648 had 392 buckets and room for 2 bytes of log tails, and had not settled after six minutes. Each replica's spill was a task of its own in the rows' lane, where a
+snapshot also opens its view, so moves went overdue and began again. We first took it for an oscillating balancer. With one task for all that has gathered, the same seed settles in
+under two minutes. A real node meets this when a peer that shares hundreds of its buckets is away for long.

@@ -55,7 +55,9 @@ public final class SharedSpill {
                 .workers()
                 .run(
                         Lane.WRITE,
-                        () -> batch.stream().map(write -> put(write, roomNeeded)).toList(),
+                        () -> batch.stream()
+                                .map(write -> put(write, roomNeeded))
+                                .toList(),
                         outcomes -> {
                             writing = false;
                             outcomes.forEach(Runnable::run);
