@@ -27,6 +27,18 @@ public final class LoadPage {
 
     /** @param entries in key order, and at least one */
     public static Request.Builder request(List<Response.Entry> entries, long round) {
+        return request(entries, 0, round);
+    }
+
+    /** For the entries from that index on. Every try must cut the same pages, or a notice may be loaded twice. */
+    public static Request.Builder request(List<Response.Entry> whole, int from, long round) {
+        long noticesId = 0;
+        for (Response.Entry entry : whole) {
+            if (entry.getValue().isEmpty()) {
+                noticesId = 31 * noticesId + Keys.hashOfRow(entry.getKey().toByteArray());
+            }
+        }
+        List<Response.Entry> entries = whole.subList(from, whole.size());
         int size = 0;
         for (Response.Entry entry : entries) {
             size += CodedOutputStream.computeBytesSizeNoTag(entry.getKey())
@@ -44,7 +56,19 @@ public final class LoadPage {
         }
         return Request.newBuilder()
                 .setKey(entries.get(0).getKey())
-                .setLoad(Request.Load.newBuilder().setRound(round).setPage(UnsafeByteOperations.unsafeWrap(page)));
+                .setLoad(Request.Load.newBuilder()
+                        .setRound(round)
+                        .setNoticesId(noticesId)
+                        .setPage(UnsafeByteOperations.unsafeWrap(page)));
+    }
+
+    /** The index at which to go on after a bucket's answer to the entries from {@code from} on. */
+    public static int resumeAt(List<Response.Entry> whole, int from, Response answer) {
+        int next = answer.getResume().isEmpty() ? whole.size() : from + 1;
+        while (next < whole.size() && !whole.get(next).getKey().equals(answer.getResume())) {
+            next++;
+        }
+        return next;
     }
 
     /**

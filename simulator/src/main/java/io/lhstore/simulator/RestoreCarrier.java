@@ -85,21 +85,20 @@ final class RestoreCarrier {
         }
         return order(JobOrder.newBuilder().setProgress(progress))
                 .thenCompose(_ -> client.sleep(dice.scaled(MILLI, dice.chance(0.05) ? 8 * SECOND : 200 * MILLI)))
-                .thenCompose(_ -> load(backup.part(done).stream()
-                        .filter(entry -> Restorations.ranges(job.getRestore()).stream()
-                                .anyMatch(range -> range.contains(Keys.position(entry.getKey()))))
-                        .toList()))
+                .thenCompose(_ -> load(
+                        backup.part(done).stream()
+                                .filter(entry -> Restorations.ranges(job.getRestore()).stream()
+                                        .anyMatch(range -> range.contains(Keys.position(entry.getKey()))))
+                                .toList(),
+                        0))
                 .thenCompose(_ -> goOn(done + 1));
     }
 
-    private CompletableFuture<Void> load(List<Response.Entry> entries) {
-        if (entries.isEmpty()) {
-            return CompletableFuture.completedFuture(null);
-        }
-        return call(client, LoadPage.request(entries, job.getRound()))
-                .thenCompose(answer -> load(entries.stream()
-                        .dropWhile(entry -> !entry.getKey().equals(answer.getResume()))
-                        .toList()));
+    private CompletableFuture<Void> load(List<Response.Entry> entries, int from) {
+        return from == entries.size()
+                ? CompletableFuture.completedFuture(null)
+                : call(client, LoadPage.request(entries, from, job.getRound()))
+                        .thenCompose(answer -> load(entries, LoadPage.resumeAt(entries, from, answer)));
     }
 
     private CompletableFuture<List<ClusterJob>> order(JobOrder.Builder order) {

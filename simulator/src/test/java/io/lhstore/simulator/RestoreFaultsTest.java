@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.RefusedException;
+import io.lhstore.client.engine.Backlogs;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.LoadPage;
+import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Restorations;
 import io.lhstore.protocol.Timestamps;
@@ -31,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,6 +72,31 @@ class RestoreFaultsTest extends Script {
         assertThat(value(b, during)).isEqualTo("loaded");
         assertThat(send(getAt(b, before)).getCode()).isEqualTo(Code.TOO_OLD);
         assertThat(send(prewrite("new/", before, "new/", "late")).getCode()).isEqualTo(Code.TOO_OLD);
+    }
+
+    @Test
+    void aPageThatComesAgainAfterItsNoticesWereSpilledAddsNone() {
+        settings = settings.with(Setting.NOTIFICATION_BYTES, 1000);
+        start(3, 2);
+        ClusterJob job = loading();
+        List<Response.Entry> page = IntStream.range(0, 100)
+                .mapToObj(i -> Notices.notice("index", Recorded.encode("row" + i + "/")))
+                .sorted(Keys.ORDER)
+                .map(notice -> Response.Entry.newBuilder().setKey(notice).build())
+                .toList();
+        for (int tries = 0; tries < 2; tries++) {
+            for (int from = 0; from < page.size(); ) {
+                from = LoadPage.resumeAt(page, from, send(LoadPage.request(page, from, job.getRound())));
+            }
+            seconds(1);
+            assertThat(counter("notifications_spilled")).isPositive();
+        }
+        finish(job);
+
+        assertThat(await(on(someone, () -> Backlogs.ofAll(someone.engine))).stream()
+                        .mapToLong(bucket -> bucket.getObservers(0).getPending())
+                        .sum())
+                .isEqualTo(100);
     }
 
     @Test

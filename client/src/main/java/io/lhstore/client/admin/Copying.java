@@ -77,16 +77,14 @@ public final class Copying {
 
     /** Commits the entries, which are in key order, in buckets that are closed for that round of a restore. */
     public CompletableFuture<Void> load(List<Response.Entry> entries, long round) {
-        if (entries.isEmpty()) {
-            return CompletableFuture.completedFuture(null);
-        }
-        return cluster.ask(null, LoadPage.request(entries, round)).thenCompose(answer -> {
-            int next = answer.getResume().isEmpty() ? entries.size() : 1;
-            while (next < entries.size() && !entries.get(next).getKey().equals(answer.getResume())) {
-                next++;
-            }
-            return load(entries.subList(next, entries.size()), round);
-        });
+        return load(entries, 0, round);
+    }
+
+    private CompletableFuture<Void> load(List<Response.Entry> entries, int from, long round) {
+        return from == entries.size()
+                ? CompletableFuture.completedFuture(null)
+                : cluster.ask(null, LoadPage.request(entries, from, round))
+                        .thenCompose(answer -> load(entries, LoadPage.resumeAt(entries, from, answer), round));
     }
 
     /** Has that node do the errand, and waits for its end. */

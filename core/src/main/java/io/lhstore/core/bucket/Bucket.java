@@ -260,20 +260,21 @@ public final class Bucket implements Machine {
     private void fill(BucketCommand.Fill fill) {
         availability.noteLoad();
         long commit = fill.commit();
+        boolean isNew = pending.loadsFirst(fill.noticesId());
         LoadPage entry = new LoadPage(fill.page());
         while (entry.next()) {
-            if (entry.value().isEmpty()) {
+            if (!entry.value().isEmpty()) {
+                rows.change(new RowChange.Version(entry.key(), commit - 1, commit, entry.value()));
+            } else if (isNew) {
                 // A copy, or it would keep its whole page in memory.
                 pending.restore(ByteString.copyFrom(entry.key().toByteArray()), commit);
-            } else {
-                rows.change(new RowChange.Version(entry.key(), commit - 1, commit, entry.value()));
             }
         }
         newest = Math.max(newest, commit);
     }
 
     private void take(RestoreStep step) {
-        pending.searchAgain();
+        pending.stepRestore();
         if (availability.take(step, newest)) {
             pending.clear();
             rows.change(new RowChange.Clear(range()));

@@ -26,7 +26,7 @@ public sealed interface BucketCommand {
     record Load(RowChange.Version version) implements BucketCommand {}
 
     /** A page of a backup. Its keys had no locks and notify no observer, and its notices become pending. */
-    record Fill(long commit, ByteString page) implements BucketCommand {}
+    record Fill(long commit, ByteString page, long noticesId) implements BucketCommand {}
 
     record Step(RestoreStep step) implements BucketCommand {}
 
@@ -55,7 +55,7 @@ public sealed interface BucketCommand {
             case LOAD ->
                 new Load(new RowChange.Version(
                         command.getKey(), command.getStart(), command.getCommit(), command.getValue()));
-            case FILL -> new Fill(command.getCommit(), command.getValue());
+            case FILL -> new Fill(command.getCommit(), command.getValue(), command.getStart());
             case STEP -> new Step(Messages.parseCopy(RestoreStep.parser(), command.getValue()));
             case FENCE -> new RaiseFence(command.getStart());
             case HORIZON -> new RaiseHorizon(command.getStart());
@@ -96,8 +96,12 @@ public sealed interface BucketCommand {
                         .setCommit(version.commit())
                         .setValue(Objects.requireNonNull(version.value()))
                         .build();
-            case Fill(long commit, ByteString page) ->
-                of(Kind.FILL).setCommit(commit).setValue(page).build();
+            case Fill(long commit, ByteString page, long noticesId) ->
+                of(Kind.FILL)
+                        .setCommit(commit)
+                        .setValue(page)
+                        .setStart(noticesId)
+                        .build();
             case Step(RestoreStep step) ->
                 of(Kind.STEP).setValue(step.toByteString()).build();
             case RaiseFence(long fence) -> of(Kind.FENCE).setStart(fence).build();

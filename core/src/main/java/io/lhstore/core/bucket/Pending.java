@@ -57,6 +57,7 @@ public final class Pending implements BucketListener {
 
     private final Map<String, Long> runs;
     private final Set<String> searched;
+    private final Set<Long> loaded;
     private ObserverSet observers;
     private long ledgerPages;
     private long bytes;
@@ -68,6 +69,7 @@ public final class Pending implements BucketListener {
         observers = state.getObservers();
         runs = new TreeMap<>(state.getRunsMap());
         searched = new TreeSet<>(state.getSearchedList());
+        loaded = new TreeSet<>(state.getLoadedList());
         ledgerPages = state.getLedgerPages();
         state.getNotificationsList().forEach(saved -> add(new Notification(saved)));
     }
@@ -176,8 +178,14 @@ public final class Pending implements BucketListener {
         }
     }
 
-    /** The rows have changed, and not by commits. */
-    void searchAgain() {
+    /** Whether a restore's page is new here. Its notices may have been spilled since it first came, and would run twice. */
+    boolean loadsFirst(long noticesId) {
+        return noticesId == 0 || loaded.add(noticesId);
+    }
+
+    /** A restore begins or ends, so the rows have changed by other means than commits. */
+    void stepRestore() {
+        loaded.clear();
         searched.clear();
     }
 
@@ -221,8 +229,10 @@ public final class Pending implements BucketListener {
 
     /** Gives up what lies outside the range, as the state of the new bucket that has it. */
     PendingState splitOff(Range kept) {
-        PendingState.Builder child =
-                PendingState.newBuilder().setObservers(observers).addAllSearched(searched);
+        PendingState.Builder child = PendingState.newBuilder()
+                .setObservers(observers)
+                .addAllSearched(searched)
+                .addAllLoaded(loaded);
         removeAll(notification -> !kept.contains(Keys.position(notification.notice())))
                 .forEach(moved -> child.addNotifications(moved.save()));
         return child.build();
@@ -233,6 +243,7 @@ public final class Pending implements BucketListener {
                 .setObservers(observers)
                 .putAllRuns(runs)
                 .addAllSearched(searched)
+                .addAllLoaded(loaded)
                 .setLedgerPages(ledgerPages);
         byNotice.values().forEach(notification -> state.addNotifications(notification.save()));
         return state.build();

@@ -69,7 +69,8 @@ final class Loads {
         ByteString resume = entries.key();
         // The page's notices may be for observers that this table is the first to have.
         jobs.tick();
-        Batch batch = proposals.add(new BucketCommand.Fill(timestamp, page), null);
+        Batch batch = proposals.add(
+                new BucketCommand.Fill(timestamp, page, call.request().getLoad().getNoticesId()), null);
         proposals.afterApplied(
                 batch, call, () -> call.reply(Response.newBuilder().setResume(resume)));
     }
