@@ -25,7 +25,7 @@ public final class LoadPage {
         in.enableAliasing(true);
     }
 
-    /** @param entries in key order, and at least one */
+    /** Packs the entries, which are in key order and at least one. */
     public static Request.Builder request(List<Response.Entry> entries, long round) {
         return request(entries, 0, round);
     }
