@@ -135,12 +135,12 @@ We had read both as "the balancer does not settle a large file". Their tables sh
 | 24688 | A bucket is still changing after 60 s | The simulator allows a second more for each bucket beyond 100, but counted them when it began to wait. The file then grew from 33 to 407. It now counts as it goes. |
 | 24820 | The auditor is still waiting after 60 s | The seed drew a snapshot limit of 2.9 s, and one scan of its 432 buckets takes 6. Every audit rightly ended as too old. Large files now draw a limit of 20 s or more. |
 
-## Seeds that still fail
+## Two outages after a recovery
 
-| seed | fails with | what the trace shows |
+| seed | what went wrong | cause and fix |
 |---|---|---|
-| 26040 | Bucket 0 has the wrong number of replicas | After two recoveries in a row, a bucket's only replica is on a draining node. Three sound nodes are up, and it gets no others. Not traced further. |
-| 28594 | A recovery stands still while it asks every node for its highest timestamp | The seed draws a `request-limit` of 15, and the control leader sheds every report as overloaded. We think that its own questions to the lost oracle fill that limit. Reports should not be shed. |
+| 26040 | A bucket's only replica was on a draining node, and it got no others, though three sound nodes were up. | Its move had a target of one live node and two that were then lost. Once the move was overdue, repair looked for three hosts outside that target, found two, and left it as it was, for ever. It now completes the set with any host. |
+| 28594, 101849 | A recovery stood still while it asked every node for its highest timestamp. | Questions to the lost oracle filled the control leader's request limit, so it shed the reports that would have ended that. A recovery's plan and reports are no longer shed. Our first script of this passed without the fix, twice: a client's request for a timestamp takes two places and so left one free, and with one node flooded the recovery got through anyway. |
 
 ## A control group that moved for ever
 

@@ -103,15 +103,20 @@ at the drop stayed in their rows for ever: 100 of 200 acknowledged ones were cou
 | Refuse the drop while something is pending | Not built. The control group decides a drop, and can't stop a bucket from committing one more addition. |
 | Every fold lists its whole queue | Not built. Each fold would step over all the deletions within the retention time, which is what slots avoid. |
 | Find the queues by a scan for their row prefix | Not built. Rows are hashed, so that reads the whole file at each start of a worker. |
-| `define` and `run` look at the head of each queue, and trigger a notice with an empty slot | Chosen. An empty slot is a prefix of every column, so the fold of 0.2.0 handles it unchanged. Two folds of one record conflict on its deletion. |
+| `define` and `run` look at the head of each queue, and trigger a notice with an empty slot | Built first. An empty slot is a prefix of every column, so the fold of 0.2.0 handles it unchanged. Two folds of one record conflict on its deletion. |
 
-Users may disagree about the number of queues, so the largest is recorded in a row. An adder that finds it too small raises it in the same
-transaction as its addition. It must not believe its own uncommitted write, hence the writer's timestamp in the value.
+That needed a row for the largest number of queues in use, since users may disagree about it. And it left holes, each a count that stayed short
+while `awaitIdle` returned. A worker lives through a drop, so a plain `define` had to look too. A 0.2.0 client's `define` did not, and none could during a restore.
+The cause was that the client looked at all.
 
-That left a hole. A worker lives through a drop, so after a plain `observers().define(name)` nothing looked at the queues: `awaitIdle` returned, and
-the count stayed short. Now that call looks too, for every observer without a prefix, at the price of one read and four listings. A periodic look by
-each worker would have kept combiners out of `define`, but `awaitIdle` could still return before it. A 0.2.0 client's `define` does not look.
-Nor does one during a whole restore, which would otherwise time out for every worker that is started early. A combiner's `run` waits for the restore, and then looks.
+| option | outcome |
+|---|---|
+| Each worker looks now and then | Not built. `awaitIdle` could return before it, and a 0.2.0 worker never would. |
+| A drop keeps a combiner's notifications | Not built. Spilled ones are in pages that no longer say what they are for, and it mends no earlier drop and no backup. |
+| The control leader looks | Not built. It would have to run a transaction, and `awaitIdle` asks only the buckets. |
+| **Each bucket looks, once for each definition and each restore** | Chosen. It tries all 4,096 queue numbers that hash into its range, off the loop, and logs what it found. So the row with the width is gone, and the limit is its price. |
+
+Until it has looked, a bucket reports one lock more, which `awaitIdle` of either release waits for. The whole cluster does 4,096 listings for each observer without a prefix.
 
 ## A deadline for a run
 

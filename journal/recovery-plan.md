@@ -57,12 +57,27 @@ commit only as an entry, so every quiet bucket lost one. A replica that has gone
 ## Times and timestamps
 
 No timestamp bounds the period in doubt: an early commit timestamp can be lower than one that was logged before it. Nor does the time at which
-the survivor got an entry, since it may have lagged. A lock now carries its leader's time of day, at most every 100 ms, and whatever follows it
-in the log was acknowledged later.
+the survivor got an entry, since it may have lagged. A lock carries a time of day, at most every 100 ms, and whatever follows it in the log was acknowledged later.
 
-A read leaves no trace, so each node logs a mark 4 s above the timestamps that pass through it. No answer waits for that record. A gap remains only if
-timestamps jump by over 12 s, and the node loses power within one sync of answering, and every other node that saw them is lost with the
-oracle. A client that had such a snapshot open refuses it when it meets the new generation.
+| whose time | why not, or why |
+|---|---|
+| The leader's | Built first. A clock that ran ahead made the period begin after writes that were lost. |
+| The earlier of that and the survivor's at receipt | Still late if the survivor lagged. A time is a bound only if it was read *before* the entry was proposed. |
+| The slowest of the bucket's voters, as last heard | One voter that is down for a day would put a day in doubt. |
+| **The slowest of the leader and all nodes whose beats it hears** | Built. Beats carry the time, 7 bytes each. One right clock among them is enough. With none to hear, a lock has no time. A clock that is behind only makes the period longer. |
+
+`LossCheck` had skipped the period in every run with a clock fault. It now uses the simulator's true time, unless two clocks have run ahead.
+
+A read leaves no trace, so each node logs a mark 4 s above the timestamps that pass through it, and a rebuilt oracle resumes 10 s above the marks.
+At first no answer waited for that record, so a jump of the timestamps, an answer and a power cut within one sync let the oracle resume below the snapshot.
+A read now waits for the sync if its snapshot is beyond what the durable mark covers. That alone would make the first read after a lull of 14 s wait. So the mark
+also follows the clock, with one record every 2 s, but not its jumps. The ordinary path pays two comparisons.
+
+## Reports
+
+The table had only the last plan, so a second recovery replaced a report that nobody had read. A flag "read" would need one more order, and a command
+can die after it too. So a plan carries all earlier ones, and each report names them. Whoever records a plan adds them, not the command that made it:
+the last plan may go on in between. That was a second fault, in which a plan that took over missed the transactions that were rolled back meanwhile.
 
 ## What the simulator found
 
@@ -76,6 +91,16 @@ One seed in ten now has a `Disaster` under load and all other faults. `LossCheck
   Its host now waits for a new plan.
 - **A circle of waits.** The recovery waited for a bucket, which waited for `node trust`, which was refused because that node was waiting to be
   refilled by the recovery. Trust now covers the groups that an emptied disk has got back.
+
+Those seeds at first had no observers and no restore, and opened a bucket with no survivor empty. Now they refill it under load, and may lose a majority in the middle of a restore.
+The first 1,150 such runs found three more things.
+
+- **A restored notification ran twice.** A page of a restore was sent again after its notices had been spilled, so they were new again. A set of the spilled notices would
+  cost memory for each, and ranges of keys don't work, since notices come in no order. A page now has a hash of its notices, which each bucket takes once.
+- **Another circle of waits.** A voter had missed a split, and could take no copy of the child while it held the lost parent. The parent waited for the child to be sealed, and the child
+  for that voter. Listing the child as lost was not enough: it still had a leader, since the voter's refusals count as answers. And once the parent was rebuilt, it could have committed an old
+  transaction before its own turn came. So it is rebuilt during the sealing. That is safe, since its lost disks are a minority and its survivor lacks no lock.
+- **Definitions of observers were lost with the control group**, when only given-up nodes had heard of them. Nothing can bring those back, but the report had said "no data".
 
 An independent reading found six more, which no seed had reached. `RecoveryRacesTest` has them. The worst was a deposed leader that searched
 its stale rows for proof, and so tore a transaction.

@@ -64,10 +64,13 @@ Two runs before those ended early, on faults of `run.py`. The machine was shared
 
 The record has no observers, S3, TLS, five replicas, coordinated commits or rival generations. Those were only read.
 
-## What remains
+## What it left open
 
-- The period in doubt is by the clocks of the bucket's leaders, so one that ran ahead makes it too short.
-- With three of five nodes frozen and named as lost, `recover --accept-loss --backup` once gave up with "no answer" from one of them, in four tries under that load.
-  The cause was not traced.
-- A refill can't tell whose backup of format 1 it is given.
-- The table keeps only the last recovery's report. If a command is killed, and a later recovery begins after its job has ended, nobody has seen that list.
+All of this has been fixed since. [The recovery's entry](../../recovery-plan.md) has the first and the last.
+
+- The period in doubt was by the clocks of the bucket's leaders, so one that ran ahead made it too short.
+- With three of five nodes frozen and named as lost, `recover --accept-loss --backup` once gave up with "no answer" from one of them. The backup is checked before the recovery,
+  when no control group marks nodes as down, and a file was given to a frozen node five times in a row. Eighteen checks of one file beside three frozen nodes took 1 to 26 s, in steps of 5.
+  After a silence, only nodes that answer get work now.
+- A refill could not tell whose backup of format 1 it was given. It now refuses one, unless the cluster was restored from it.
+- The table kept only the last recovery's report.
