@@ -106,6 +106,14 @@ public final class Compare implements Callable<Integer> {
     @Option(names = "--server-cores", description = "As for taskset. The load runs on the others.")
     private String serverCores = "0-11";
 
+    @Option(
+            names = "--memory-cap",
+            description = "After the load, leave all servers together so many MiB, page cache included. Needs root.")
+    private Optional<Long> memoryCap = Optional.empty();
+
+    @Option(names = "--cgroup", description = "The parent of the cgroup for --memory-cap.")
+    private Path cgroup = Path.of("/sys/fs/cgroup");
+
     @Option(names = "--port", description = "The first of the ports to use.")
     private int port = 8400;
 
@@ -146,8 +154,12 @@ public final class Compare implements Callable<Integer> {
     }
 
     private Turn deployAndMeasure(Contender system, Job job, int round) throws IOException {
-        var host =
-                new Testbed(Files.createTempDirectory(scratch.toAbsolutePath(), "lhstore-compare"), serverCores, port);
+        MemoryCap cap = memoryCap.isPresent() ? new MemoryCap(cgroup) : null;
+        var host = new Testbed(
+                Files.createTempDirectory(scratch.toAbsolutePath(), "lhstore-compare"),
+                serverCores,
+                port,
+                cap == null ? List.of() : cap.prefix());
         Deployment deployment = switch (system) {
             case lhstore -> new Lhstore(host, launcher.toAbsolutePath(), nodes, clients, lhstoreOptions);
             case postgres, pgbouncer ->
@@ -162,6 +174,9 @@ public final class Compare implements Callable<Integer> {
         Runnable cleanUp = () -> {
             deployment.close();
             host.run(List.of("rm", "-rf", host.folder()));
+            if (cap != null) {
+                cap.remove();
+            }
         };
         var onInterrupt = new Thread(cleanUp);
         Runtime.getRuntime().addShutdownHook(onInterrupt);
@@ -172,6 +187,9 @@ public final class Compare implements Callable<Integer> {
             var cpu = new ProcessCpu(deployment.pids());
             settle(cpu);
             host.run(List.of("sync", "--file-system", host.folder()));
+            if (cap != null) {
+                cap.limitTo(memoryCap.orElseThrow());
+            }
             return measure(system, job, round, workload, cpu);
         } finally {
             Runtime.getRuntime().removeShutdownHook(onInterrupt);

@@ -22,9 +22,12 @@ final class Testbed {
     private final Path folder;
     private final String cores;
     private final int firstPort;
+    private final List<String> prefix;
     private final List<Process> servers = new CopyOnWriteArrayList<>();
 
-    Testbed(Path folder, String cores, int firstPort) {
+    /** {@code prefix} goes before each command. */
+    Testbed(Path folder, String cores, int firstPort, List<String> prefix) {
+        this.prefix = prefix;
         this.folder = folder;
         this.cores = cores;
         this.firstPort = firstPort;
@@ -77,7 +80,8 @@ final class Testbed {
     }
 
     private Process spawn(List<?> command, Map<String, String> environment) {
-        List<String> line = new ArrayList<>(List.of("taskset", "--cpu-list", cores));
+        List<String> line = new ArrayList<>(prefix);
+        line.addAll(List.of("taskset", "--cpu-list", cores));
         command.forEach(word -> line.add(word.toString()));
         var builder = new ProcessBuilder(line)
                 .directory(folder.toFile())
