@@ -8,6 +8,7 @@ import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.server.monitor.LiveProcess;
 import io.lhstore.transport.Tls;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -60,6 +61,12 @@ record ProcessSurroundings(
     @Override
     public long socketQueueMillis() {
         return process.socketQueueMillis();
+    }
+
+    /** From the node's loop. */
+    @Override
+    public long runningMicros() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1000;
     }
 
     @Override

@@ -98,6 +98,27 @@ class FailoverTest extends Script {
     }
 
     @Test
+    void aClientIsToldOfASilentNodeBeforeItWaitsForIt() {
+        start(5, BUCKETS);
+        Host silent = cluster.hosts().getLast();
+        int bucket = silent.inspect().getLeadsList().stream()
+                .filter(Groups::isBucket)
+                .findFirst()
+                .orElseThrow();
+        String key = keyIn(bucket, BUCKETS, "k");
+        Client client = client();
+        until("it knows the leader", write(client, "v", key)::isDone);
+        seconds(2);
+        Runnable resume = silent.pause();
+        world.run(1500 * MILLI);
+
+        long began = world.now();
+        until("it is read", read(client, key)::isDone);
+        assertThat((world.now() - began) / MILLI).isLessThan(100);
+        resume.run();
+    }
+
+    @Test
     void aResetThatOneFollowerSeesStartsNoElection() {
         start(3, BUCKETS);
         long elections = counter("elections_won");

@@ -135,6 +135,30 @@ class SlowNodesTest extends Script {
         cluster.wires.untap(tap);
     }
 
+    /** A real loop that loses its processor in mid-turn is busy all the time, as one with too much to do is. */
+    @Test
+    void aStarvedNodeIsNotTakenForOneWithTooMuchToDo() {
+        startLoad(5);
+        Host starved = leader(0);
+        Wires.Tap tap = (from, to, frame) -> {
+            Frame.Builder told = frame.toBuilder();
+            told.getPeerBuilderList().stream()
+                    .filter(PeerMessage.Builder::hasReport)
+                    .forEach(message -> message.getReportBuilder()
+                            .getVitalsBuilder()
+                            .setBusy(from.equals(starved.port()) ? 1 : 0.6f)
+                            .setKeptWaiting(from.equals(starved.port()) ? 0.8f : 0.1f));
+            return told.build();
+        };
+        cluster.wires.tap(tap);
+        Runnable cure = limps.starve(starved, 100 * MILLI);
+        seconds(2);
+
+        assertThat(impaired()).containsExactly(id(starved));
+        cure.run();
+        cluster.wires.untap(tap);
+    }
+
     @Test
     void aHandOverWaitsForTheRoundTripOfAVerySlowNode() {
         startLoad(5);

@@ -18,6 +18,7 @@ final class Peer {
     /** When it was last heard, or began to owe an answer. */
     long quietSince;
 
+    long heardAt = Long.MIN_VALUE;
     long pingedAt = Long.MIN_VALUE;
     long usedAt;
     /** When part of a long frame last came from it. Other answers may be queued behind that. */
@@ -69,5 +70,6 @@ final class Peer {
         foreign = false;
         suspect = false;
         quietSince = now;
+        heardAt = now;
     }
 }

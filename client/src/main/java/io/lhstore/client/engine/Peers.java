@@ -148,6 +148,13 @@ final class Peers {
         peer.heard(timers.now());
     }
 
+    /** Another node's word spares each client its own wait to find out. What this one has heard itself counts for more. */
+    void saidToBeSilent(Peer peer) {
+        if (!peer.suspect && peer.heardAt < timers.now() - SUSPECT_MILLIS) {
+            peer.fellSilent();
+        }
+    }
+
     void disconnected(Peer peer, String reason) {
         open.remove(peer);
         peer.outbox.clear();

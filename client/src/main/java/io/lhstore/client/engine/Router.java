@@ -201,7 +201,7 @@ final class Router {
     }
 
     private @Nullable Peer member(int id) {
-        return id < byId.length ? byId[id] : null;
+        return id >= 0 && id < byId.length ? byId[id] : null;
     }
 
     private int leader(int group) {
@@ -223,6 +223,12 @@ final class Router {
             lastHeard = from;
             if (!frame.getStrained()) {
                 returning.clear(frame.getFrom());
+            }
+            for (int i = 0; i < frame.getSilentCount(); i++) {
+                Peer silent = member(frame.getSilent(i));
+                if (silent != null) {
+                    peers.saidToBeSilent(silent);
+                }
             }
             featureLevel = Math.max(featureLevel, frame.getClusterLevel());
             hint(frame.getBuckets());

@@ -24,6 +24,7 @@ final class Evidence {
 
     private int reports;
     private double busy;
+    private double keptWaiting;
     private long segments;
     private long resent;
     private long squares;
@@ -33,6 +34,7 @@ final class Evidence {
     void addOwn(Vitals vitals) {
         reports++;
         busy += vitals.getBusy();
+        keptWaiting += vitals.getKeptWaiting();
         seen.addAll(vitals.getLagsList());
         answers += vitals.getProbesAnswered();
         stalledMillis += vitals.getStalledMillis();
@@ -54,6 +56,11 @@ final class Evidence {
         return busy / Math.max(1, reports);
     }
 
+    /** The share of the time in which its thread had a processor. */
+    double running() {
+        return (busy - keptWaiting) / Math.max(1, reports);
+    }
+
     /** In milliseconds, as the root of the mean square, so that rare long waits count as the tail feels them. */
     double lateness() {
         return Math.max(Math.sqrt((double) squares / Math.max(LEAST_ANSWERS, answers)), lossMillis());
@@ -72,10 +79,11 @@ final class Evidence {
     public String toString() {
         return String.format(
                 Locale.ROOT,
-                "%.1f ms late (%d answers, %.0f%% busy, disk %d ms, stalled %d ms, %d resent)",
+                "%.1f ms late (%d answers, %.0f%% busy, %.0f%% running, disk %d ms, stalled %d ms, %d resent)",
                 lateness(),
                 answers,
                 100 * busy(),
+                100 * running(),
                 diskMillis,
                 stalledMillis,
                 resent);

@@ -38,6 +38,8 @@ final class SlowNodes {
     private static final int QUEUE_LIMITS = 4;
     /** A node that leads less of what it holds has little left to hand over. */
     private static final double FEW_LEADERS = 0.125;
+    /** Of the usual node's processor time. One that is always busy and gets less is starved, and less work won't cure it. */
+    private static final double STARVED = 0.7;
     /** The longest that a relieved node may take over its hand-overs. It is judged only after them. */
     private static final int WINDOWS_FOR_RELIEF = 7;
 
@@ -142,6 +144,7 @@ final class SlowNodes {
         LOG.debug("Lateness in ms: {}", heard);
         double limit = Math.max((double) floorMillis, TIMES_THE_MEDIAN * median(heard, Case::lateness));
         boolean loaded = median(heard, node -> node.window.busy()) > SATURATED / 3;
+        double starved = STARVED * median(heard, node -> node.window.running());
         // Where many are short of time, the others could not take over from the worst.
         boolean hopeless = heard.stream().filter(this::isStalled).count() > mostOf(heard.size());
         for (Case node : heard.stream()
@@ -152,7 +155,7 @@ final class SlowNodes {
                         node.host.handingOver > 0 && now - node.relievedAt < WINDOWS_FOR_RELIEF * windowMillis;
                 continue;
             }
-            boolean swamped = loaded && node.window.busy() > SATURATED;
+            boolean swamped = loaded && node.window.busy() > SATURATED && node.window.running() >= starved;
             // The balancer takes leaders off it, as fast as others have room.
             boolean bottleneck = swamped
                     && node.lateness() <= QUEUE_LIMITS * limit

@@ -38,6 +38,11 @@ public interface Surroundings {
         return 0;
     }
 
+    /** For how long the node's thread has had a processor. */
+    default long runningMicros() {
+        return busyMicros();
+    }
+
     /** How long a client's frame now waits for another thread, before the node's own can have it. */
     default long socketQueueMillis() {
         return 0;

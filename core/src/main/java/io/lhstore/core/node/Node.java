@@ -225,6 +225,7 @@ public final class Node {
     }
 
     private Frame.Builder sign(Frame.Builder frame) {
+        replicas.newlySilent().forEach(frame::addSilent);
         return compatibility
                 .sign(succession.sign(starts.sign(frame)))
                 .setFrom(context.self())

@@ -46,6 +46,7 @@ final class Probes {
     private long tickedAt;
     private long reportedAt;
     private long busyMicros;
+    private long runningMicros;
     private int answered;
     private int stalledMillis;
 
@@ -123,7 +124,11 @@ final class Probes {
                 .setWarming(context.now() < WARM_UP_MILLIS);
         long busyBefore = busyMicros;
         busyMicros = context.surroundings.busyMicros();
-        vitals.setBusy(Math.min(1, (busyMicros - busyBefore) / (1000f * Math.max(1, context.now() - reportedAt))));
+        long runningBefore = runningMicros;
+        runningMicros = context.surroundings.runningMicros();
+        long work = Math.max(1, busyMicros - busyBefore);
+        vitals.setBusy(Math.min(1, (busyMicros - busyBefore) / (1000f * Math.max(1, context.now() - reportedAt))))
+                .setKeptWaiting(vitals.getBusy() * Math.max(0, 1 - (float) (runningMicros - runningBefore) / work));
         reportedAt = context.now();
         Surroundings.Segments segments = context.surroundings.segments();
         vitals.setSegments((int) segments.sent()).setResentSegments((int) segments.resent());

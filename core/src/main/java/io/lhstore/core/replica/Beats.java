@@ -1,10 +1,13 @@
 package io.lhstore.core.replica;
 
 import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.raft.Tuning;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntConsumer;
 
 /**
@@ -29,6 +32,7 @@ final class Beats {
     private final IntConsumer restarted;
     private final RaftMessage beat;
     private final Int2ObjectMap<Partner> partners = new Int2ObjectLinkedOpenHashMap<>();
+    private List<Integer> newlySilent = List.of();
 
     /**
      * @param changed is told of a node whose beats have begun or stopped
@@ -78,6 +82,11 @@ final class Beats {
         return partner != null && partner.beating;
     }
 
+    /** The partners that have been silent for an election time, until the table has had time to tell everybody. */
+    List<Integer> newlySilent() {
+        return newlySilent;
+    }
+
     boolean areSent() {
         return context.layout.featureLevel() >= FEATURE_LEVEL;
     }
@@ -87,6 +96,8 @@ final class Beats {
         boolean sends = areSent() && !context.log.isStalled();
         RaftMessage timed = beat.toBuilder().setIndex(context.clock.wall()).build();
         long slowest = Long.MAX_VALUE;
+        List<Integer> silent = new ArrayList<>();
+        int beating = 0;
         for (Int2ObjectMap.Entry<Partner> entry : partners.int2ObjectEntrySet()) {
             Partner partner = entry.getValue();
             if (sends && context.now() - partner.sharedAt < 2 * tuning.restMillis()) {
@@ -96,11 +107,25 @@ final class Beats {
                 partner.beating = false;
                 changed.accept(entry.getIntKey());
             }
+            if (partner.beating) {
+                beating++;
+            } else if (isNewlySilent(partner)) {
+                silent.add(entry.getIntKey());
+            }
             if (partner.beating && partner.wallMillis > 0) {
                 slowest = Math.min(slowest, partner.wallMillis);
             }
         }
         context.clock.setWitnessed(slowest == Long.MAX_VALUE ? 0 : Math.min(slowest, context.clock.wall()));
+        // If most seem silent, it is this node that is cut off.
+        newlySilent = silent.size() > beating ? List.of() : silent;
+    }
+
+    private boolean isNewlySilent(Partner partner) {
+        long silence = context.now() - partner.heardAt;
+        return partner.sharedAt > partner.heardAt
+                && silence >= tuning.electionMillis()
+                && silence < 2 * context.settings.get(Setting.DOWN_MILLIS);
     }
 
     private Partner partner(int node) {

@@ -277,6 +277,11 @@ public final class Replicas {
         return warmUp.isSettling(context.now());
     }
 
+    /** The nodes that clients should go round, though the table may not say so yet. */
+    public List<Integer> newlySilent() {
+        return beats.newlySilent();
+    }
+
     public boolean hasWork() {
         return !awake.isEmpty() || !reshaped.isEmpty();
     }

@@ -245,7 +245,9 @@ public final class Router {
     /** What piled up during a pause has been sent elsewhere since, and would only be done twice. */
     private boolean mayBeAbandoned(RoutedCall call) {
         long resumedAt = context.clock.resumedAt();
-        return call.source == Source.CLIENT && resumedAt > 0 && call.arrivedAt < resumedAt + silenceMillis;
+        return (call.source == Source.CLIENT || call.source == Source.PEER)
+                && resumedAt > 0
+                && call.arrivedAt < resumedAt + silenceMillis;
     }
 
     private void reroute(RoutedCall call) {
