@@ -99,6 +99,11 @@ final class Recorded {
                 });
     }
 
+    /** All the keys of this snapshot, as they were learned some other way. */
+    void saw(Map<String, String> keys) {
+        attempt.scanned(List.copyOf(keys.entrySet()));
+    }
+
     private CompletableFuture<List<Map.Entry<String, String>>> pages(
             ByteString prefix, ByteString from, int pageSize, List<Map.Entry<String, String>> entries) {
         return afterStart(txn.scan(prefix, from, pageSize)).thenCompose(page -> {

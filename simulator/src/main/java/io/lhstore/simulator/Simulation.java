@@ -36,6 +36,7 @@ public final class Simulation {
     private static final long PATIENCE_PER_BUCKET = SECOND;
 
     private static final double RESTORE_SHARE = 0.25;
+    private static final double MIRROR_SHARE = 0.5;
     private static final double SWEEP_SHARE = 0.3;
 
     /** Two runs of a seed have the same digest. */
@@ -117,6 +118,9 @@ public final class Simulation {
                 ? Optional.of(new Sweeping(cluster, scenario))
                 : Optional.empty();
         sweeping.ifPresent(Sweeping::start);
+        if (dice.chance(MIRROR_SHARE)) {
+            workload.mirror(restorer.isPresent() ? Mirror.Upheaval.RESTORE : Mirror.Upheaval.NONE);
+        }
         nemesis.start();
         Operator operator = new Operator(cluster, scenario);
         operator.start();
@@ -166,6 +170,9 @@ public final class Simulation {
     private void playDisaster(Workload workload, Nemesis nemesis) {
         LossCheck losses = new LossCheck(cluster);
         workload.expectLosses();
+        if (dice.chance(MIRROR_SHARE)) {
+            workload.mirror(Mirror.Upheaval.RECOVERY);
+        }
         workload.start();
         nemesis.start();
         Operator operator = new Operator(cluster, scenario);

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The workers of one run, and the history of all that they saw. */
@@ -31,6 +32,7 @@ final class Workload {
     private final double readShare;
     private final double abandonShare;
     private BooleanSupplier mayWrite = () -> true;
+    private @Nullable Worker follower;
     private int names;
     private boolean stopped;
     private boolean lossy;
@@ -59,6 +61,14 @@ final class Workload {
         mayWrite = () -> restorer.isUnderWay() || world.now() > from;
         restorer.start(scenario.rows());
         return restorer;
+    }
+
+    /** Has one more client follow the changes. It is never killed or paused. */
+    void mirror(Mirror.Upheaval upheaval) {
+        follower = new Worker(
+                new Client(cluster, history, "mirror", Options.DEFAULT),
+                !scenario.faults().isEmpty());
+        new Mirror(cluster, follower, upheaval, scenario.duration()).start(() -> stopped);
     }
 
     private Worker hire() {
@@ -162,7 +172,7 @@ final class Workload {
 
     @Nullable
     String unfinished() {
-        return workers.stream()
+        return Stream.concat(workers.stream(), Stream.ofNullable(follower))
                 .filter(Worker::isBusy)
                 .map(worker -> worker.client.name() + " is still waiting")
                 .findFirst()
