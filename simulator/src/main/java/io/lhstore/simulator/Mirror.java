@@ -3,6 +3,7 @@ package io.lhstore.simulator;
 import static io.lhstore.simulator.world.World.MILLI;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.client.RefusedException;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.protocol.Keys;
@@ -94,6 +95,10 @@ final class Mirror {
     }
 
     private CompletableFuture<Void> apply(Map<String, String> next, long timestamp, ByteString from) {
+        if (upheaval == Upheaval.RECOVERY && since > timestamp) {
+            beginAgain();
+            throw new SnapshotTooOldException("an oracle that was given up was ahead of the new one");
+        }
         Request.Scan.Builder changes = Request.Scan.newBuilder().setSince(since).setLimit(dice.oneOf(1, 3, 100));
         return call(Request.newBuilder().setKey(from).setTimestamp(timestamp).setChanges(changes))
                 .thenCompose(page -> {
@@ -129,12 +134,14 @@ final class Mirror {
         Violation.unless(
                 held == 0 || upheaval != Upheaval.NONE,
                 () -> "the deletions from " + held + " are held, and yet: " + detail);
-        // An oracle that was given up may have been ahead of the new one.
-        boolean ahead = upheaval == Upheaval.RECOVERY && since > timestamp;
+        beginAgain();
+        return Engine.failure(answer);
+    }
+
+    private void beginAgain() {
         since = 0;
         copy = new TreeMap<>();
         world.count("mirrors begun again", 1);
-        return ahead ? new SnapshotTooOldException(detail) : Engine.failure(answer);
     }
 
     private CompletableFuture<?> check(Recorded snapshot, Map<String, String> next) {
@@ -166,13 +173,15 @@ final class Mirror {
                 .setTimestamp(timestamp)
                 .setDeletionsOnly(true)
                 .setMillis(TimeUnit.DAYS.toMillis(300));
-        return order(order).thenCompose(answer -> {
-            if (answer.getCode() != Response.Code.OK) {
-                return CompletableFuture.completedFuture(answer);
-            }
-            held = timestamp;
-            return order(HoldOrder.newBuilder().setName("mirror-" + before));
-        });
+        return order(order)
+                .thenCompose(_ -> {
+                    held = timestamp;
+                    return order(HoldOrder.newBuilder().setName("mirror-" + before));
+                })
+                // Clean-up may have passed it already.
+                .exceptionallyCompose(failure -> Engine.cause(failure) instanceof RefusedException
+                        ? CompletableFuture.completedFuture(null)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private CompletableFuture<Response> order(HoldOrder.Builder order) {

@@ -13,6 +13,7 @@ import io.lhstore.core.io.RowChange.RollbackMarker;
 import io.lhstore.core.io.RowChange.SaveCheckpoint;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
+import io.lhstore.core.io.RowsContract;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.record.Stored;
@@ -86,6 +87,7 @@ class RowsModelTest {
     private int rowCount;
     private long now = 1000;
     private long safePoint = 1;
+    private long deletionsFrom = 1;
     private int flushedWrites;
 
     static LongStream seeds() {
@@ -124,8 +126,11 @@ class RowsModelTest {
                 }
                 case 5, 6 -> checkAnExport();
                 case 7 -> checkScan(ByteString.EMPTY, range());
+                case 14, 15, 16, 17, 18, 19 -> checkChanges(range());
                 case 8, 9, 10, 11, 12, 13 -> {
                     safePoint = Math.max(safePoint, now - random.nextInt(1 << random.nextInt(17)));
+                    deletionsFrom = Math.max(deletionsFrom, safePoint - random.nextInt(1 << random.nextInt(17)));
+                    rows.keepDeletionsFrom(deletionsFrom);
                     rows.collect(safePoint);
                     rows.erase(now, 40_000);
                 }
@@ -253,6 +258,18 @@ class RowsModelTest {
                         .filter(key -> range.contains(Keys.position(key)))
                         .map(key -> model.live(key, time))
                         .filter(Objects::nonNull)
+                        .toList());
+    }
+
+    private void checkChanges(Range range) {
+        long time = anyTime();
+        long since = Math.max(deletionsFrom, time - random.nextInt(1 << random.nextInt(18)));
+        assertThat(RowsContract.changes(rows, range, since, time, 1 + random.nextInt(50)))
+                .isEqualTo(model.versions.entrySet().stream()
+                        .filter(history -> range.contains(Keys.position(history.getKey())))
+                        .map(history -> history.getValue().lowerEntry(time))
+                        .filter(last -> last != null && last.getKey() >= since)
+                        .map(Map.Entry::getValue)
                         .toList());
     }
 
