@@ -20,6 +20,7 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Commands;
 import io.lhstore.protocol.wire.LogEntry;
@@ -743,6 +744,69 @@ class RecoveryFaultsTest extends Script {
                 .extracting(Loss::group, Loss::survivor)
                 .containsExactly(tuple(0, id(survivor)), tuple(1, id(newcomer)));
         assertThat(get(key)).isEqualTo("kept");
+    }
+
+    @Test
+    void aLeaderThatHasNotNoticedTheLossDoesNotHideIt() {
+        startWithTheLeaderSurviving();
+        survivor.clock().setRate(0);
+        doomed.getFirst().destroy();
+        restartEmpty(doomed.getLast());
+        Rescuer rescuer = new Rescuer(cluster);
+
+        assertThatThrownBy(() -> plan(rescuer)).hasMessageContaining("has yet to miss them");
+        survivor.clock().setRate(100);
+        assertThat(recover().rebuilt).extracting(Loss::group).contains(0);
+    }
+
+    @Test
+    void aRebuiltBucketNotifiesAnObserverThatItsSurvivorNeverHeardOf() {
+        settings = settings.with(Setting.LOCK_PATIENCE_MILLIS, 1000);
+        startWith(5, 1);
+        survivor.crash();
+        observeAll();
+        doomed.forEach(Host::destroy);
+        survivor.start();
+        Rescuer rescuer = new Rescuer(cluster);
+        rescuer.begin(plan(rescuer));
+        eventually("it is rebuilt", () -> cluster.leader(0).isPresent());
+        long start = timestamp();
+        await(ask(survivor, prewrite("k/", start, "k/", "v")));
+        assertThat(await(ask(survivor, commit("k/", start, timestamp()))).getCode())
+                .isEqualTo(Code.OK);
+
+        seconds(3);
+        assertThat(backlog().getObservers(0).getPending()).isEqualTo(1);
+    }
+
+    @Test
+    void bucketsFollowTheRebuiltTableThoughTheyHaveLoggedLaterObservers() {
+        start(4, 1);
+        Host leader = leader(0);
+        List<Hold<PeerMessage>> news = cluster.hosts().subList(3, 7).stream()
+                .filter(host -> !host.equals(leader))
+                .map(host -> hold(
+                                PeerMessage.class,
+                                message -> message.getDirective().hasTable())
+                        .to(host.port()))
+                .toList();
+        observeAll();
+        cluster.hosts().subList(0, 3).forEach(Host::destroy);
+        leader.destroy();
+        news.forEach(Hold::stopCatching);
+        recover();
+
+        send(Request.newBuilder()
+                .setAdmin(AdminRequest.newBuilder()
+                        .setDefineObserver(ObserverDefinition.newBuilder().setName("new"))));
+        seconds(5);
+        assertThat(backlog().getObserversList())
+                .extracting(part -> part.getDefinition().getName())
+                .containsExactly("new");
+    }
+
+    private BucketBacklog backlog() {
+        return await(on(someone, () -> Backlogs.of(someone.engine, 0, 0)));
     }
 
     private void startWithTheLeaderSurviving() {

@@ -257,8 +257,12 @@ final class Losses {
         boolean mayElect = 2 * intact > voters.size() && best != null;
         // Its other voters can't take a snapshot while they wait for their lost parent to split.
         boolean orphan = layout.placement(group) == null && survivors.containsKey(Lh.parent(group));
-        if (led.contains(group) && 2 * down.stream().filter(lost::contains).count() >= voters.size()) {
-            obstacles.add(Groups.name(group) + " has a leader, which hears from nodes that are named as lost");
+        long named = Stream.concat(down.stream(), emptied.stream())
+                .filter(lost::contains)
+                .count();
+        if (led.contains(group) && 2 * named >= voters.size()) {
+            obstacles.add(Groups.name(group)
+                    + " has a leader, which hears from nodes that are named as lost, or has yet to miss them");
         }
         long waiting = voters.stream()
                 .filter(id -> !emptied.contains(id) && awaitsLostAncestor(id, group))
