@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.lhstore.client.Entry;
+import io.lhstore.client.Key;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Backups;
@@ -101,13 +102,24 @@ class S3BackupTest {
     }
 
     @Test
-    void aBackupGoesThereAndComesBackAndNoKeyIsLogged() throws IOException {
+    void aChainGoesThereAndComesBackAndNoKeyIsLogged() throws IOException {
         List<Entry> saved;
         try (Store store = node(SECRET)) {
             // One bucket of this size needs a multipart upload.
             BackupTest.fill(store, 30);
+            assertThat(store.admin().backups().save("s3://backups/sunday/").bytes())
+                    .isGreaterThan(9 << 20);
+            store.transact(tx -> {
+                tx.delete(Key.of("row0/0", "column0"));
+                return null;
+            });
             saved = BackupTest.everything(store);
-            assertThat(store.admin().backups().save(URL).bytes()).isGreaterThan(9 << 20);
+            assertThat(store.admin()
+                            .backups()
+                            .since("s3://backups/sunday")
+                            .save(URL)
+                            .keys())
+                    .isEqualTo(1);
             assertThatThrownBy(() -> store.admin().backups().save(URL + "/")).hasMessageContaining("not empty");
             assertThatThrownBy(() -> store.admin().backups().check("s3://absent/monday"))
                     .hasMessageContaining("absent");
