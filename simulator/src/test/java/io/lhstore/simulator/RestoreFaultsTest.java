@@ -100,6 +100,32 @@ class RestoreFaultsTest extends Script {
     }
 
     @Test
+    void anOracleThatIsRebuiltDuringARestoreTakesNoHashInTheLogForATimestamp() {
+        controlNodes = 3;
+        start(3, 1);
+        ClusterJob job = loading();
+        Host leader = leader(0);
+        hold(
+                RaftMessage.class,
+                message -> message.getGroup() == 0
+                        && message.getEntriesCount() > 0
+                        && cluster.layout.recovery().getTimestamp() == 0);
+        for (int i = 0; i < 20; i++) {
+            ByteString notice = Notices.notice("index", Recorded.encode("row" + i + "/"));
+            var _ = ask(
+                    leader,
+                    LoadPage.request(
+                            List.of(Response.Entry.newBuilder().setKey(notice).build()), job.getRound()));
+        }
+        long before = timestamp();
+        cluster.hosts().subList(0, 2).forEach(Script::restartEmpty);
+        new Rescuer(cluster).recover();
+
+        assertThat(timestamp()).isBetween(before, before + Timestamps.ofMillis(60_000));
+        finish(job);
+    }
+
+    @Test
     void aWriterThatIsHalfShutOutDoesNotHoldTheRestoreUp() {
         start(3, 2);
         Hold<Request> late = hold(Request.class, prewriteOf(b));

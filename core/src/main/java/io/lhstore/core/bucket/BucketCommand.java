@@ -55,7 +55,7 @@ public sealed interface BucketCommand {
             case LOAD ->
                 new Load(new RowChange.Version(
                         command.getKey(), command.getStart(), command.getCommit(), command.getValue()));
-            case FILL -> new Fill(command.getCommit(), command.getValue(), command.getStart());
+            case FILL -> new Fill(command.getCommit(), command.getValue(), command.getLock());
             case STEP -> new Step(Messages.parseCopy(RestoreStep.parser(), command.getValue()));
             case FENCE -> new RaiseFence(command.getStart());
             case HORIZON -> new RaiseHorizon(command.getStart());
@@ -68,7 +68,7 @@ public sealed interface BucketCommand {
             case QUEUES ->
                 new Queues(
                         command.getKey().toStringUtf8(),
-                        command.getStart(),
+                        command.getLock(),
                         command.getCommit(),
                         Messages.parseCopy(NoticeList.parser(), command.getValue())
                                 .getNoticesList());
@@ -100,7 +100,7 @@ public sealed interface BucketCommand {
                 of(Kind.FILL)
                         .setCommit(commit)
                         .setValue(page)
-                        .setStart(noticesId)
+                        .setLock(noticesId)
                         .build();
             case Step(RestoreStep step) ->
                 of(Kind.STEP).setValue(step.toByteString()).build();
@@ -116,7 +116,7 @@ public sealed interface BucketCommand {
             case Queues(String observer, long version, long timestamp, List<ByteString> notices) ->
                 of(Kind.QUEUES)
                         .setKey(ByteString.copyFromUtf8(observer))
-                        .setStart(version)
+                        .setLock(version)
                         .setCommit(timestamp)
                         .setValue(list(notices))
                         .build();
