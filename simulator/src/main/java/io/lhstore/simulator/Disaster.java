@@ -101,7 +101,7 @@ final class Disaster {
         int group = dice.between(Groups.ORACLE, cluster.layout.buckets() - 1);
         List<Host> holders = new ArrayList<>(
                 cluster.layout.replicas(group).stream().map(cluster::host).toList());
-        int count = dice.chance(0.15) ? holders.size() : holders.size() / 2 + 1;
+        int count = dice.chance(0.3) ? holders.size() : holders.size() / 2 + 1;
         List<Host> struck = new ArrayList<>();
         while (struck.size() < count) {
             struck.add(holders.remove(dice.nextInt(holders.size())));

@@ -5,6 +5,7 @@ import io.lhstore.core.io.RowChange;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Lineages;
+import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RecoveryPlans;
 import io.lhstore.protocol.wire.Coordinate;
@@ -16,6 +17,7 @@ import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.StrandedTransaction;
 import io.lhstore.simulator.world.Clock;
 import io.lhstore.simulator.world.FrameText;
 import io.lhstore.simulator.world.Host;
@@ -32,6 +34,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Compares all that clients sent and were told with the versions that the cluster has after its recoveries. Nothing may
@@ -159,10 +163,12 @@ final class LossCheck {
         return transactions.computeIfAbsent(request.getTimestamp(), Transaction::new);
     }
 
-    /** The cluster must be at rest. There is nothing to compare with once clean-up has removed versions. */
-    void check() {
-        if (transactions.isEmpty() || cluster.layout.safePoint() > transactions.firstKey()) {
-            return;
+    /** The cluster must be at rest. Returns false if clean-up has removed versions, which leaves nothing to compare with. */
+    boolean check(Restorer restorer) {
+        if (transactions.isEmpty()
+                || cluster.running().stream()
+                        .anyMatch(host -> host.inspect().getSafePoint() > transactions.firstKey())) {
+            return false;
         }
         for (int bucket = 0; bucket < cluster.layout.bucketLimit(); bucket++) {
             Placement placement = cluster.layout.placement(bucket);
@@ -174,10 +180,42 @@ final class LossCheck {
                         .forEach(this::keep);
             }
         }
-        kept.values().forEach(this::checkVersions);
+        kept.forEach((key, versions) -> {
+            if (!isPage(key)) {
+                checkVersions(versions, restorer);
+            }
+        });
+        checkRestores(restorer.opened());
+        plans.values().forEach(plan -> plan.getTransactionsList().forEach(this::checkListed));
         transactions.values().forEach(this::checkWrites);
-        reads.forEach(this::checkRead);
+        reads.stream().filter(read -> !isPage(read.key)).forEach(read -> checkRead(read, restorer));
         cluster.world.count("reads checked across a recovery", reads.size());
+        return true;
+    }
+
+    /** Buckets write the pages of their ledgers by themselves. */
+    private static boolean isPage(ByteString key) {
+        return Notices.isInternal(key) && Notices.isPage(key);
+    }
+
+    /** A restore or refill is whole, but for the buckets that were lost and then opened anew. */
+    private void checkRestores(List<Restorer.Opened> jobs) {
+        for (Restorer.Opened job : jobs) {
+            for (ByteString key : job.keys()) {
+                boolean replaced = isLost(key)
+                        && jobs.stream().anyMatch(later -> later.timestamp() > job.timestamp() && later.covers(key));
+                Violation.unless(
+                        replaced || hasVersion(key, job.timestamp()),
+                        () -> "the restore at " + job.timestamp() + " lacks " + FrameText.key(key));
+                cluster.world.count("restored keys checked across a recovery", 1);
+            }
+        }
+    }
+
+    private void checkListed(StrandedTransaction listed) {
+        Violation.unless(
+                !listed.getDecided() || isLost(listed.getPrimary()),
+                () -> listed.getStart() + " is listed, though its primary's bucket was not lost");
     }
 
     private void keep(RowChange row) {
@@ -186,7 +224,7 @@ final class LossCheck {
         }
     }
 
-    private void checkVersions(NavigableMap<Long, RowChange.Version> versions) {
+    private void checkVersions(NavigableMap<Long, RowChange.Version> versions, Restorer restorer) {
         long before = 0;
         for (RowChange.Version version : versions.values()) {
             Transaction writer = transactions.get(version.start());
@@ -194,7 +232,9 @@ final class LossCheck {
                 writer.learnCommit(version.commit());
             }
             Violation.unless(
-                    writer != null && !writer.aborted && writer.commit == version.commit(),
+                    writer != null
+                            ? !writer.aborted && writer.commit == version.commit()
+                            : restorer.hasSaved(version.key(), version.value()),
                     () -> "invented: " + FrameText.key(version.key()) + " by " + version.start());
             Violation.unless(
                     version.start() > before,
@@ -208,10 +248,9 @@ final class LossCheck {
                 .filter(key -> !isKept(writer, key))
                 .toList();
         boolean torn = missing.size() < writer.writes.size();
-        boolean listed = plans.values().stream()
-                .flatMap(plan -> plan.getTransactionsList().stream())
-                .anyMatch(stranded -> stranded.getStart() == writer.start
-                        && (stranded.getCommit() == 0 ? !torn : !stranded.getHoldsPrimary()));
+        // It is rolled back as a whole only if its decision was in doubt.
+        boolean listed =
+                !torn && rollbacksOf(writer, _ -> true).anyMatch(stranded -> isInDoubt(writer, stranded.getPrimary()));
         for (ByteString key : missing) {
             String what = FrameText.key(key) + " of " + writer.start;
             Violation.unless(
@@ -223,48 +262,64 @@ final class LossCheck {
                     () -> "torn outside the lost buckets, or after they were rebuilt: " + what);
             if (writer.acknowledgedMillis != 0) {
                 cluster.world.count("acknowledged writes lost in a recovery", 1);
-                Violation.unless(
-                        listed
-                                || isLost(
-                                        key,
-                                        (_, lost) -> ranAhead.size() > 1
-                                                || lost.getSinceMillis() <= writer.acknowledgedMillis),
-                        () -> "P1: lost, and not reported: " + what);
+                Violation.unless(listed || isInDoubt(writer, key), () -> "P1: lost, and not reported: " + what);
             }
         }
     }
 
-    private void checkRead(Read read) {
+    /** Two clocks that run ahead can make the period begin late. */
+    private boolean isInDoubt(Transaction writer, ByteString key) {
+        return isLost(key, (_, lost) -> ranAhead.size() > 1 || lost.getSinceMillis() <= writer.acknowledgedMillis);
+    }
+
+    private Stream<StrandedTransaction> rollbacksOf(Transaction writer, Predicate<RecoveryPlan> among) {
+        return plans.values().stream()
+                .filter(among)
+                .flatMap(plan -> plan.getTransactionsList().stream())
+                .filter(listed -> listed.getStart() == writer.start && listed.getDecided() && listed.getCommit() == 0);
+    }
+
+    private void checkRead(Read read, Restorer restorer) {
         Map.Entry<Long, RowChange.Version> due = versions(read.key).lowerEntry(read.snapshot);
         if (read.value.equals(
                 Optional.ofNullable(due == null ? null : due.getValue().value()))) {
             return;
         }
-        List<Transaction> lostWriters = transactions.headMap(read.snapshot).values().stream()
-                .filter(writer -> (writer.commit != 0 || writer.handedOver)
+        long dueCommit = due == null ? 0 : due.getKey();
+        List<Transaction> lostWriters = transactions.subMap(dueCommit, read.snapshot).values().stream()
+                .filter(writer -> (writer.commit != 0 ? writer.commit < read.snapshot : writer.handedOver)
                         && !writer.aborted
                         && read.value.equals(writer.writes.get(read.key))
                         && !isKept(writer, read.key))
                 .toList();
-        boolean ofLostWrite = !lostWriters.isEmpty();
+        Predicate<RecoveryPlan> later =
+                plan -> !Lineages.after(plan.getLineage(), read.generation).isEmpty();
         // A leader serves a secondary's value before its commit is in any log, so that may leave no proof.
-        if (plans.values().stream()
-                .filter(plan ->
-                        !Lineages.after(plan.getLineage(), read.generation).isEmpty())
-                .flatMap(plan -> plan.getTransactionsList().stream())
-                .anyMatch(listed ->
-                        listed.getCommit() == 0 && lostWriters.contains(transactions.get(listed.getStart())))) {
+        if (lostWriters.stream()
+                .flatMap(writer -> rollbacksOf(writer, later))
+                .findAny()
+                .isPresent()) {
             return;
         }
+        boolean ofLostWrite = !lostWriters.isEmpty() || restorer.hasSaved(read.key, read.value.orElse(null));
         // Until their first contact, nodes that were given up go on with timestamps of their own.
         Violation.unless(
-                isLost(
-                        read.key,
-                        (plan, _) -> !Lineages.after(plan.getLineage(), read.generation)
-                                        .isEmpty()
-                                && (ofLostWrite || read.snapshot > plan.getTimestamp())),
+                isLost(read.key, (plan, _) -> later.test(plan) && (ofLostWrite || read.snapshot > plan.getTimestamp())),
                 () -> "P2: %s was read as %s at %d, but has %s"
                         .formatted(FrameText.key(read.key), read.value, read.snapshot, due));
+    }
+
+    /** After {@link #check}: all that are left. */
+    Stream<RowChange.Version> versions() {
+        return kept.values().stream().flatMap(versions -> versions.values().stream());
+    }
+
+    boolean hasVersion(ByteString key, long commit) {
+        return versions(key).containsKey(commit);
+    }
+
+    boolean isLost(ByteString key) {
+        return isLost(key, (_, _) -> true);
     }
 
     private NavigableMap<Long, RowChange.Version> versions(ByteString key) {
@@ -272,7 +327,7 @@ final class LossCheck {
     }
 
     private boolean isKept(Transaction writer, ByteString key) {
-        return versions(key).containsKey(writer.commit);
+        return hasVersion(key, writer.commit);
     }
 
     private boolean isLost(ByteString key, BiPredicate<RecoveryPlan, LostGroup> test) {

@@ -16,6 +16,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Judges observers by the versions that reach any disk: no change is lost, and no notification is handled twice. */
@@ -39,6 +40,10 @@ final class ObserverCheck {
         }
     }
 
+    private interface Judge {
+        void judge(ByteString notice, Trail trail, NavigableSet<Long> changes, String name);
+    }
+
     private final Map<ByteString, Trail> trails = new TreeMap<>(Keys.ORDER);
     private final Map<Long, Set<ByteString>> listings = new TreeMap<>();
 
@@ -55,10 +60,23 @@ final class ObserverCheck {
         listings.put(snapshot, notices);
     }
 
-    void written(RowChange change) {
-        if (!(change instanceof RowChange.Version(ByteString key, long start, long commit, ByteString value))) {
-            return;
+    /** Its notifications count as changes. A refill defines no observer, so it has to find them defined. */
+    void restored(Restorer.Opened opened, Predicate<ByteString> isKept) {
+        long commit = opened.timestamp();
+        if (opened.backup().observed()) {
+            for (ByteString key : opened.keys().stream().filter(isKept).toList()) {
+                Trail trail = trails.computeIfAbsent(Notices.notice(Observing.WATCH, key), _ -> new Trail());
+                trail.writes.add(commit);
+                trail.applied.addFirst(commit);
+            }
+            definedBy = opened.plan().getObserversCount() > 0 ? Math.min(definedBy, commit - 1) : definedBy;
         }
+    }
+
+    void written(RowChange.Version version) {
+        ByteString key = version.key();
+        long start = version.start();
+        long commit = version.commit();
         if (!Notices.isInternal(key)) {
             applied(Notices.notice(Observing.WATCH, key), commit).writes.add(commit);
         } else if (Notices.isTrigger(key)) {
@@ -67,13 +85,29 @@ final class ObserverCheck {
                     .put(commit, start);
         } else if (!Notices.isPage(key)) {
             applied(key, -commit).runs.put(start, commit);
-        } else if (value == null) {
+        } else if (version.value() == null) {
             pageRuns.add(start);
         }
     }
 
-    /** Returns the number of runs. */
-    long finish() {
+    /**
+     * The versions then show no order in which they were applied, and no snapshot of a given-up node.
+     *
+     * @param isLost whether a notice is in a lost bucket
+     * @param wasInLostPage whether it was spilled, and its page or the triggers that bring it back may be lost
+     */
+    void finishAfterLosses(Predicate<ByteString> isLost, Predicate<ByteString> wasInLostPage) {
+        forEachTrail((notice, trail, changes, name) -> {
+            Violation.unless(
+                    !isPendingAt(Long.MAX_VALUE, trail, changes) || wasInLostPage.test(notice),
+                    () -> "a notification was lost in a recovery: " + name + ": " + trail);
+            Violation.unless(
+                    trail.runs.size() <= changes.size() || isLost.test(notice),
+                    () -> "a notification was handled twice across a recovery: " + name + ": " + trail);
+        });
+    }
+
+    private void forEachTrail(Judge judge) {
         // Every run leaves a deleted page in the ledger.
         trails.values().forEach(trail -> pageRuns.removeAll(trail.runs.keySet()));
         trails.forEach((notice, trail) -> {
@@ -84,6 +118,13 @@ final class ObserverCheck {
                     changes.add(commit);
                 }
             });
+            judge.judge(notice, trail, changes, name);
+        });
+    }
+
+    /** Returns the number of runs. */
+    long finish() {
+        forEachTrail((notice, trail, changes, name) -> {
             Violation.unless(
                     !isPendingAt(Long.MAX_VALUE, trail, changes),
                     () -> "a notification was lost: " + name + ": " + trail);

@@ -10,10 +10,13 @@ import io.lhstore.client.engine.Feed;
 import io.lhstore.client.engine.Options;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
+import io.lhstore.core.io.RowChange;
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.World;
@@ -33,10 +36,19 @@ final class Observing {
     static final String WATCH = "watch";
     private static final String ECHO = "echo";
 
+    static final List<ObserverDefinition> DEFINITIONS = List.of(
+            ObserverDefinition.newBuilder().setName(ECHO).build(),
+            ObserverDefinition.newBuilder()
+                    .setName(WATCH)
+                    .setColumnPrefix(ByteString.EMPTY)
+                    .build());
+
     private final Cluster cluster;
     private final World world;
     private final Scenario scenario;
     private final Dice dice;
+    private final Restorer restorer;
+    private final SpilledNotices spilled = new SpilledNotices();
     private final ObserverCheck check = new ObserverCheck();
     private final List<Client> workers = new ArrayList<>();
 
@@ -49,14 +61,15 @@ final class Observing {
     private boolean defined;
     private boolean calm;
 
-    Observing(Cluster cluster, Scenario scenario) {
+    Observing(Cluster cluster, Scenario scenario, Restorer restorer) {
+        this.restorer = restorer;
         this.cluster = cluster;
         this.world = cluster.world;
         this.scenario = scenario;
         this.dice = world.newDice();
         this.operator = client();
         this.mishapShare = dice.oneOf(0, 5, 20) / 100.0;
-        cluster.watchRows(check::written);
+        cluster.watchRows(scenario.disastrous() ? spilled::written : this::written);
     }
 
     void start() {
@@ -79,14 +92,33 @@ final class Observing {
 
     /** Once they are idle, and the rows show all that was committed. */
     void check() {
+        restorer.opened().forEach(opened -> check.restored(opened, _ -> true));
         world.count("observer runs checked", check.finish());
     }
 
+    /** The same by the versions that recoveries have left. */
+    void checkAfter(LossCheck losses) {
+        losses.versions().forEach(this::written);
+        for (Restorer.Opened opened : restorer.opened()) {
+            check.restored(opened, key -> losses.hasVersion(key, opened.timestamp()));
+        }
+        check.finishAfterLosses(
+                losses::isLost,
+                notice -> spilled.pagesOf(notice).stream()
+                        .anyMatch(page -> losses.isLost(page) || losses.isLost(notice)));
+        world.count("runs with observers across a recovery", 1);
+    }
+
+    /** What a restore loads notifies nobody. */
+    private void written(RowChange change) {
+        if (change instanceof RowChange.Version version && !restorer.hasSaved(version.key(), version.value())) {
+            check.written(version);
+        }
+    }
+
     private CompletableFuture<Boolean> define() {
-        ObserverDefinition.Builder watch =
-                ObserverDefinition.newBuilder().setName(WATCH).setColumnPrefix(ByteString.EMPTY);
-        return order(ObserverDefinition.newBuilder().setName(ECHO))
-                .thenCompose(done -> order(watch))
+        return order(DEFINITIONS.getFirst())
+                .thenCompose(done -> order(DEFINITIONS.getLast()))
                 .thenCompose(done -> Backlogs.ofAll(operator.engine))
                 .thenCompose(survey -> survey.stream().allMatch(bucket -> bucket.getObserversCount() == 2)
                         ? operator.engine
@@ -96,7 +128,7 @@ final class Observing {
                         : CompletableFuture.completedFuture(false));
     }
 
-    private CompletableFuture<?> order(ObserverDefinition.Builder observer) {
+    private CompletableFuture<?> order(ObserverDefinition observer) {
         return operator.engine.call(
                 null,
                 Request.newBuilder()
@@ -113,6 +145,26 @@ final class Observing {
         }
         world.after(delay + 1, this::harass);
         backUp();
+        if (scenario.disastrous()) {
+            keepDefined();
+        }
+    }
+
+    /** A lost control group takes the definitions with it that no survivor has heard of. The operator repeats them. */
+    private void keepDefined() {
+        RecoveryPlan last = cluster.layout.recovery();
+        if (cluster.layout.observers().getObserversCount() < DEFINITIONS.size()
+                && last.getGroupsList().stream().anyMatch(lost -> lost.getGroup() == Groups.CONTROL)) {
+            world.note("operator", "observers defined again");
+            defined = false;
+            check.definedBy(Long.MAX_VALUE);
+            persist(this::define, () -> {
+                defined = true;
+                world.after(SECOND, this::keepDefined);
+            });
+        } else {
+            world.after(200 * MILLI, this::keepDefined);
+        }
     }
 
     private void persist(Supplier<CompletableFuture<Boolean>> step, Runnable done) {
@@ -131,7 +183,7 @@ final class Observing {
                 cluster, new History(), "observer" + ++names, new Options(5000, true, false, dice.nextBoolean(), 100));
     }
 
-    private void hire() {
+    void hire() {
         Client worker = client();
         workers.add(worker);
         for (String observer : List.of(WATCH, ECHO)) {

@@ -11,16 +11,13 @@ import io.lhstore.client.admin.Recovery;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Options;
 import io.lhstore.protocol.Layout;
-import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
-import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.simulator.world.Violation;
 import io.lhstore.simulator.world.Wires;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -88,16 +85,7 @@ final class Rescuer implements Recovery.Link {
 
     /** As {@code recover --open-empty}. */
     void openEmpty() {
-        RestorePlan.Builder plan = RestorePlan.newBuilder();
-        cluster.running().stream()
-                .flatMap(host -> host.inspect().getClosedList().stream())
-                .sorted(Comparator.comparing(KeyGap::getFirst, Long::compareUnsigned))
-                .forEach(plan::addRanges);
-        if (plan.getRangesCount() > 0) {
-            Restorer restorer = new Restorer(cluster, new History());
-            restorer.restore(SavedKeys.of("", 0, 1), plan, false, 0, () -> {});
-            cluster.world.await(Simulation.PATIENCE, restorer::unfinished);
-        }
+        new Restorer(cluster, new History()).openEmpty();
     }
 
     /** Older commits may have been lost, but new ones must keep every promise. */

@@ -2,12 +2,17 @@ package io.lhstore.simulator;
 
 import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.checker.History;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Options;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.RangeSet;
 import io.lhstore.protocol.Restorations;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.JobOrder;
@@ -15,6 +20,7 @@ import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.World;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +35,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Restores backups beside the workload: the commands, which die and are run again, and the nodes' share of the work. */
 final class Restorer {
+    record Opened(SavedKeys backup, RestorePlan plan, long timestamp) {
+        boolean covers(ByteString key) {
+            return Restorations.ranges(plan).stream().anyMatch(range -> range.contains(Keys.position(key)));
+        }
+
+        List<ByteString> keys() {
+            return backup.values().keySet().stream()
+                    .map(Recorded::encode)
+                    .filter(this::covers)
+                    .toList();
+        }
+    }
+
     private final Cluster cluster;
     private final World world;
     private final History history;
@@ -37,9 +56,14 @@ final class Restorer {
     private final Map<String, Client> processes = new HashMap<>();
     private final Set<List<Object>> tries = new HashSet<>();
     private final Set<Long> recorded = new HashSet<>();
-    private int commands;
-    private int unfinished;
+    private final List<ClusterJob> commands = new ArrayList<>();
+
+    /** The commands that have yet to see the end of their jobs. */
+    private final Set<Long> running = new HashSet<>();
+
+    private boolean planned;
     private boolean loading;
+    private boolean refills;
 
     Restorer(Cluster cluster, History history) {
         this.cluster = cluster;
@@ -50,13 +74,16 @@ final class Restorer {
     }
 
     /** One restore, which may be abandoned for another. */
-    void start(int rows) {
-        SavedKeys first = SavedKeys.of("first", rows, Math.max(1, rows / dice.between(1, 8)));
-        SavedKeys second = SavedKeys.of("second", rows / 2, Math.max(1, rows / 4));
+    void start(int rows, boolean observed) {
         boolean abandons = dice.chance(0.35);
-        unfinished++;
+        // To abandon it would drop the observers that it has defined, which others count on by then.
+        SavedKeys first = SavedKeys.of("first", rows, Math.max(1, rows / dice.between(1, 8)))
+                .observed(observed && !abandons);
+        SavedKeys second =
+                SavedKeys.of("second", rows / 2, Math.max(1, rows / 4)).observed(observed);
+        planned = true;
         world.after(dice.scaled(MILLI, SECOND), () -> {
-            unfinished--;
+            planned = false;
             restore(first, first.plan(), dice.chance(0.25), abandons ? dice.scaled(50 * MILLI, 3 * SECOND) : 0, () -> {
                 if (abandons && dice.nextBoolean()) {
                     restore(second, second.plan(), false, 0, () -> {});
@@ -65,20 +92,65 @@ final class Restorer {
         });
     }
 
+    /** From now on, fills the ranges that have lost their data as soon as it sees them. */
+    void keepRefilling(int rows, boolean observed) {
+        refills = true;
+        refillSoon(SavedKeys.of("refill", rows, Math.max(1, rows / dice.between(1, 8)))
+                .observed(observed));
+    }
+
+    private void refillSoon(SavedKeys backup) {
+        world.after(dice.scaled(100 * MILLI, 2 * SECOND), () -> {
+            if (refills && unfinished() == null && refill(backup)) {
+                world.note("operator", "refills");
+            }
+            if (refills) {
+                refillSoon(backup);
+            }
+        });
+    }
+
+    /** As {@code recover --open-empty}. */
+    void openEmpty() {
+        refills = false;
+        world.await(Simulation.PATIENCE, this::unfinished);
+        refill(SavedKeys.of("", 0, 1));
+        world.await(Simulation.PATIENCE, this::unfinished);
+    }
+
+    /** Returns whether any range awaits its data. */
+    private boolean refill(SavedKeys backup) {
+        RangeSet closed = new RangeSet();
+        cluster.running().stream()
+                .flatMap(host -> host.inspect().getClosedList().stream())
+                .forEach(range -> closed.add(new Range(range.getFirst(), range.getLast())));
+        RestorePlan.Builder plan = backup.name().isEmpty()
+                ? RestorePlan.newBuilder()
+                : backup.plan().clearObservers();
+        closed.ranges()
+                .forEach(
+                        range -> plan.addRangesBuilder().setFirst(range.first()).setLast(range.last()));
+        if (plan.getRangesCount() > 0) {
+            restore(backup, plan, false, 0, () -> {});
+        }
+        return plan.getRangesCount() > 0;
+    }
+
     /** @param abandonAfter 0 for never */
     void restore(SavedKeys backup, RestorePlan.Builder plan, boolean attended, long abandonAfter, Runnable ended) {
         backups.put(backup.name(), backup);
-        unfinished++;
         ClusterJob wanted = ClusterJob.newBuilder()
-                .setCommand(++commands)
+                .setCommand(commands.size() + 1)
                 .setAttended(attended)
                 .setRestore(plan)
                 .build();
+        commands.add(wanted);
         command(wanted, abandonAfter == 0 ? Long.MAX_VALUE : world.now() + abandonAfter, ended);
     }
 
     /** Each step is that of a command that has just been started, so it may as well have been killed before each. */
     private void command(ClusterJob wanted, long abandonAt, Runnable ended) {
+        running.add(wanted.getCommand());
         Client client = process("command");
         boolean[] over = {false};
         attempt(
@@ -108,7 +180,7 @@ final class Restorer {
                 }),
                 () -> {
                     if (over[0]) {
-                        unfinished--;
+                        running.remove(wanted.getCommand());
                         ended.run();
                     } else {
                         world.after(dice.scaled(20 * MILLI, SECOND), () -> command(wanted, abandonAt, ended));
@@ -142,6 +214,10 @@ final class Restorer {
                                 } else if (cause != null && !(cause instanceof UnavailableException)) {
                                     throw new AssertionError(client.name() + " got " + cause, cause);
                                 }
+                                // All the nodes that it knows may have been given up.
+                                if (cause instanceof UnavailableException) {
+                                    processes.values().remove(client);
+                                }
                                 next.run();
                             }));
         });
@@ -173,8 +249,40 @@ final class Restorer {
         return loading;
     }
 
+    /** What the jobs that the table still shows have opened, oldest first, with all the ranges that they were asked for. */
+    List<Opened> opened() {
+        return cluster.layout.jobs().stream()
+                .filter(job -> job.getRestore().getPhase() == RestorePlan.Phase.OPENING)
+                .map(job -> new Opened(
+                        backup(job.getRestore()),
+                        wanted(job).getRestore(),
+                        job.getRestore().getTimestamp()))
+                .toList();
+    }
+
+    private ClusterJob wanted(ClusterJob job) {
+        return commands.get((int) job.getCommand() - 1);
+    }
+
+    /** Whether some backup has that value for the key. No transaction writes such a one. */
+    boolean hasSaved(ByteString key, @Nullable ByteString value) {
+        String text = new String(Keys.row(key), UTF_8) + "/" + new String(Keys.column(key), UTF_8);
+        return value != null
+                && backups.values().stream()
+                        .anyMatch(backup ->
+                                value.toStringUtf8().equals(backup.values().get(text)));
+    }
+
+    /** A job that given-up nodes have reported as ended may still wait for its command, which is then run again. */
+    void rejoin() {
+        ClusterJob job = Restorations.running(cluster.layout.jobs());
+        if (job != null && !running.contains(job.getCommand())) {
+            command(wanted(job), Long.MAX_VALUE, () -> {});
+        }
+    }
+
     @Nullable
     String unfinished() {
-        return unfinished == 0 ? null : "a restore has not ended: " + cluster.layout.jobs();
+        return !planned && running.isEmpty() ? null : "a restore has not ended: " + cluster.layout.jobs();
     }
 }

@@ -2,15 +2,25 @@ package io.lhstore.simulator;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.RestorePlan;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
-/** A backup, in memory. Its name is also its URL. */
-record SavedKeys(String name, Map<String, String> values, int keysPerPart) {
+/**
+ * A backup, in memory. Its name is also its URL.
+ *
+ * @param observed it has the observers of {@link Observing}, and a pending notification of each key
+ */
+record SavedKeys(String name, Map<String, String> values, int keysPerPart, boolean observed) {
+    SavedKeys(String name, Map<String, String> values, int keysPerPart) {
+        this(name, values, keysPerPart, false);
+    }
+
     /** Of rows that the workload uses too. */
     static SavedKeys of(String name, int rows, int keysPerPart) {
         Map<String, String> values = new TreeMap<>();
@@ -20,8 +30,15 @@ record SavedKeys(String name, Map<String, String> values, int keysPerPart) {
         return new SavedKeys(name, values, keysPerPart);
     }
 
+    SavedKeys observed(boolean wanted) {
+        return new SavedKeys(name, values, keysPerPart, wanted);
+    }
+
     RestorePlan.Builder plan() {
-        return RestorePlan.newBuilder().setUrl(name).setBackup(name);
+        return RestorePlan.newBuilder()
+                .setUrl(name)
+                .setBackup(name)
+                .addAllObservers(observed ? Observing.DEFINITIONS : List.of());
     }
 
     int parts() {
@@ -29,14 +46,23 @@ record SavedKeys(String name, Map<String, String> values, int keysPerPart) {
     }
 
     List<Response.Entry> part(int index) {
+        Comparator<Response.Entry> order = Comparator.comparing(Response.Entry::getKey, Keys.ORDER);
         return values.entrySet().stream()
                 .map(entry -> Response.Entry.newBuilder()
                         .setKey(Recorded.encode(entry.getKey()))
                         .setValue(ByteString.copyFromUtf8(entry.getValue()))
                         .build())
-                .sorted(Comparator.comparing(Response.Entry::getKey, Keys.ORDER))
+                .sorted(order)
                 .skip((long) index * keysPerPart)
                 .limit(keysPerPart)
+                .flatMap(entry -> observed ? Stream.of(entry, noticeOf(entry)) : Stream.of(entry))
+                .sorted(order)
                 .toList();
+    }
+
+    private static Response.Entry noticeOf(Response.Entry entry) {
+        return Response.Entry.newBuilder()
+                .setKey(Notices.notice(Observing.WATCH, entry.getKey()))
+                .build();
     }
 }

@@ -108,7 +108,7 @@ record Scenario(
                 faultGap,
                 briefShare,
                 operationGap,
-                false,
+                observed,
                 true);
     }
 

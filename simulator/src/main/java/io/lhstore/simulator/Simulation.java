@@ -38,6 +38,7 @@ public final class Simulation {
     private static final double RESTORE_SHARE = 0.25;
     private static final double MIRROR_SHARE = 0.5;
     private static final double SWEEP_SHARE = 0.3;
+    private static final double REFILL_SHARE = 0.6;
 
     /** Two runs of a seed have the same digest. */
     public record Result(long seed, @Nullable Throwable failure, long digest, Map<String, Long> counts) {}
@@ -110,16 +111,18 @@ public final class Simulation {
             return;
         }
         workload.start();
-        Optional<Observing> observing =
-                scenario.observed() ? Optional.of(new Observing(cluster, scenario)) : Optional.empty();
-        observing.ifPresent(Observing::start);
-        Optional<Restorer> restorer = restores() ? Optional.of(workload.restore()) : Optional.empty();
-        Optional<Sweeping> sweeping = restorer.isEmpty() && dice.chance(SWEEP_SHARE)
-                ? Optional.of(new Sweeping(cluster, scenario))
-                : Optional.empty();
+        Restorer restorer = workload.restorer();
+        Optional<Observing> observing = observe(restorer);
+        // Only a disaster has an operator who recovers while a restore waits.
+        boolean restores = !scenario.faults().contains(Fault.EMPTY_DISKS) && dice.chance(RESTORE_SHARE);
+        if (restores) {
+            workload.restore();
+        }
+        Optional<Sweeping> sweeping =
+                !restores && dice.chance(SWEEP_SHARE) ? Optional.of(new Sweeping(cluster, scenario)) : Optional.empty();
         sweeping.ifPresent(Sweeping::start);
         if (dice.chance(MIRROR_SHARE)) {
-            workload.mirror(restorer.isPresent() ? Mirror.Upheaval.RESTORE : Mirror.Upheaval.NONE);
+            workload.mirror(restores ? Mirror.Upheaval.RESTORE : Mirror.Upheaval.NONE);
         }
         nemesis.start();
         Operator operator = new Operator(cluster, scenario);
@@ -134,12 +137,12 @@ public final class Simulation {
         sweeping.ifPresent(Sweeping::calmDown);
         world.after(8 * SECOND, operator::keepRemovingTheDead);
 
-        restorer.ifPresent(running -> world.await(PATIENCE, running::unfinished));
+        world.await(PATIENCE, restorer::unfinished);
         world.await(PATIENCE, workload::unfinished);
         workload.check();
         if (nemesis.mayHaveCostAMajority() && waitsForALostMajority()) {
             world.count("runs that lost a majority", 1);
-            recover();
+            recover(restorer);
             sweeping.ifPresent(Sweeping::awaitEnd);
             cluster.hosts().forEach(Host::retire);
             return;
@@ -174,6 +177,14 @@ public final class Simulation {
             workload.mirror(Mirror.Upheaval.RECOVERY);
         }
         workload.start();
+        Restorer restorer = workload.restorer();
+        if (dice.chance(RESTORE_SHARE)) {
+            workload.restore();
+        }
+        if (dice.chance(REFILL_SHARE)) {
+            restorer.keepRefilling(scenario.rows(), scenario.observed());
+        }
+        Optional<Observing> observing = observe(restorer);
         nemesis.start();
         Operator operator = new Operator(cluster, scenario);
         operator.start();
@@ -184,17 +195,25 @@ public final class Simulation {
         world.run(scenario.duration());
         workload.stop();
         operator.keepRemovingTheDead();
+        restorer.rejoin();
+        world.await(PATIENCE, restorer::unfinished);
         world.await(PATIENCE, workload::unfinished);
-        serveAgain(new Rescuer(cluster));
+        serveAgain(new Rescuer(cluster), restorer);
+        observing.ifPresent(Observing::hire);
+        observing.ifPresent(Observing::awaitIdle);
         world.run(SECOND);
         awaitRest();
-        losses.check();
+        if (losses.check(restorer)) {
+            observing.ifPresent(observers -> observers.checkAfter(losses));
+        }
         cluster.hosts().forEach(Host::retire);
     }
 
-    /** The observers' check knows of no keys but those that transactions wrote. */
-    private boolean restores() {
-        return !scenario.observed() && !scenario.faults().contains(Fault.EMPTY_DISKS) && dice.chance(RESTORE_SHARE);
+    private Optional<Observing> observe(Restorer restorer) {
+        Optional<Observing> observing =
+                scenario.observed() ? Optional.of(new Observing(cluster, scenario, restorer)) : Optional.empty();
+        observing.ifPresent(Observing::start);
+        return observing;
     }
 
     /** An election by timeout is a stall that no split, move or hand-over may cause. */
@@ -208,15 +227,15 @@ public final class Simulation {
         return frame;
     }
 
-    private void recover() {
+    private void recover(Restorer restorer) {
         Rescuer rescuer = new Rescuer(cluster);
         rescuer.recover();
-        serveAgain(rescuer);
+        serveAgain(rescuer, restorer);
     }
 
-    private void serveAgain(Rescuer rescuer) {
+    private void serveAgain(Rescuer rescuer, Restorer restorer) {
         awaitRest();
-        rescuer.openEmpty();
+        restorer.openEmpty();
         rescuer.writeEverywhere();
         awaitRest();
     }

@@ -27,6 +27,7 @@ final class Workload {
     private final Dice dice;
     private final Programs programs;
     private final History history = new History();
+    private final Restorer restorer;
     private final List<Worker> workers = new ArrayList<>();
     private final List<Long> timestamps = new ArrayList<>();
     private final double readShare;
@@ -43,6 +44,7 @@ final class Workload {
         this.scenario = scenario;
         this.dice = world.newDice();
         this.programs = new Programs(dice, scenario.rows());
+        this.restorer = new Restorer(cluster, history);
         this.readShare = dice.oneOf(20, 40, 70) / 100.0;
         this.abandonShare = scenario.faults().contains(Fault.WORKER_DEATH) ? dice.oneOf(1, 3, 10) / 100.0 : 0;
     }
@@ -55,11 +57,13 @@ final class Workload {
     }
 
     /** Begins a restore. Mostly the workers only read until that is under way, or it would find keys and be refused. */
-    Restorer restore() {
-        Restorer restorer = new Restorer(cluster, history);
+    void restore() {
         long from = world.now() + (dice.chance(0.3) ? dice.scaled(MILLI, 2 * SECOND) : scenario.duration());
         mayWrite = () -> restorer.isUnderWay() || world.now() > from;
-        restorer.start(scenario.rows());
+        restorer.start(scenario.rows(), scenario.observed());
+    }
+
+    Restorer restorer() {
         return restorer;
     }
 
