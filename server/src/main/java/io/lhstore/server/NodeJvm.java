@@ -42,6 +42,10 @@ public final class NodeJvm {
                 budget.isSmall() ? "-XX:TrimNativeHeapInterval=2000" : "-XX:+UseTransparentHugePages",
                 // Its memory-mapped file can stall a collection for as long as the disk is busy.
                 "-XX:+PerfDisableSharedMem",
+                // A new process compiles for half a minute. More threads would take the cores that commits need, and
+                // copying large methods into their callers again adds two fifths to that work and no speed.
+                "-XX:CICompilerCount=2",
+                "-XX:InlineSmallCode=1000",
                 "-Dio.netty.leakDetection.level=disabled",
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=info",
                 "-Dorg.slf4j.simpleLogger.showDateTime=true",

@@ -118,6 +118,24 @@ class FailoverTest extends Script {
         resume.run();
     }
 
+    @ParameterizedTest(name = "late before: {0}")
+    @ValueSource(booleans = {false, true})
+    void onlyANodeThatHasBeenPunctualIsGivenUpBeforeTheElectionTime(boolean lateBefore) {
+        start(3, BUCKETS);
+        seconds(10);
+        Host host = leader(0);
+        long elections = counter("elections_won");
+        Runnable resume = host.pause();
+        world.run(lateBefore ? 280 * MILLI : 0);
+        resume.run();
+        seconds(2);
+
+        resume = host.pause();
+        world.run(580 * MILLI);
+        assertThat(counter("elections_won") > elections).isEqualTo(!lateBefore);
+        resume.run();
+    }
+
     @Test
     void aResetThatOneFollowerSeesStartsNoElection() {
         start(3, BUCKETS);

@@ -18,31 +18,38 @@ final class Beats {
     private static final int FEATURE_LEVEL = 2;
     private static final long NEVER = Long.MIN_VALUE / 2;
 
+    /** In election times: how long a partner must have beaten on time before its silence is taken for the worst. */
+    private static final int PUNCTUAL_FOR = 10;
+
     private static final class Partner {
         long sharedAt = NEVER;
         long heardAt = NEVER;
+        /** When the last beat came that was more than one beat late. */
+        long lateAt;
+
         long boot;
         long wallMillis;
         boolean beating;
+        boolean givenUp;
     }
 
     private final Context context;
     private final Tuning tuning;
     private final IntConsumer changed;
-    private final IntConsumer restarted;
+    private final IntConsumer lost;
     private final RaftMessage beat;
     private final Int2ObjectMap<Partner> partners = new Int2ObjectLinkedOpenHashMap<>();
     private List<Integer> newlySilent = List.of();
 
     /**
      * @param changed is told of a node whose beats have begun or stopped
-     * @param restarted is told of a node whose beats come from a new process
+     * @param lost is told of a node whose process seems to have ended: its beats come from a new one, or stopped abruptly
      */
-    Beats(Context context, Tuning tuning, IntConsumer changed, IntConsumer restarted) {
+    Beats(Context context, Tuning tuning, IntConsumer changed, IntConsumer lost) {
         this.context = context;
         this.tuning = tuning;
         this.changed = changed;
-        this.restarted = restarted;
+        this.lost = lost;
         beat = RaftMessage.newBuilder()
                 .setKind(RaftMessage.Kind.BEAT)
                 .setBoot(context.random.nextLong())
@@ -61,11 +68,15 @@ final class Beats {
         long boot = heard.getBoot();
         Partner partner = partner(node);
         if (partner.boot != boot && partner.heardAt != NEVER) {
-            restarted.accept(node);
+            lost.accept(node);
         }
         if (!partner.beating || partner.boot != boot) {
             changed.accept(node);
         }
+        if (context.now() - partner.heardAt > 5 * tuning.heartbeatMillis() / 2) {
+            partner.lateAt = context.now();
+        }
+        partner.givenUp = false;
         partner.boot = boot;
         partner.wallMillis = heard.getIndex();
         partner.heardAt = context.now();
@@ -82,7 +93,7 @@ final class Beats {
         return partner != null && partner.beating;
     }
 
-    /** The partners that have been silent for an election time, until the table has had time to tell everybody. */
+    /** The partners that have been given up for silent, until the table has had time to tell everybody. */
     List<Integer> newlySilent() {
         return newlySilent;
     }
@@ -97,6 +108,7 @@ final class Beats {
         RaftMessage timed = beat.toBuilder().setIndex(context.clock.wall()).build();
         long slowest = Long.MAX_VALUE;
         List<Integer> silent = new ArrayList<>();
+        List<Integer> abrupt = new ArrayList<>();
         int beating = 0;
         for (Int2ObjectMap.Entry<Partner> entry : partners.int2ObjectEntrySet()) {
             Partner partner = entry.getValue();
@@ -106,6 +118,10 @@ final class Beats {
             if (partner.beating && context.now() - partner.heardAt > tuning.electionMillis() / 2) {
                 partner.beating = false;
                 changed.accept(entry.getIntKey());
+            }
+            if (!partner.beating && !partner.givenUp && hasStoppedAbruptly(entry.getIntKey(), partner)) {
+                partner.givenUp = true;
+                abrupt.add(entry.getIntKey());
             }
             if (partner.beating) {
                 beating++;
@@ -119,12 +135,19 @@ final class Beats {
         context.clock.setWitnessed(slowest == Long.MAX_VALUE ? 0 : Math.min(slowest, context.clock.wall()));
         // If most seem silent, it is this node that is cut off.
         newlySilent = silent.size() > beating ? List.of() : silent;
+        abrupt.stream().filter(newlySilent::contains).forEach(lost::accept);
+    }
+
+    /** A node that is often late gets the whole election time, since elections would only add to its load. */
+    private boolean hasStoppedAbruptly(int node, Partner partner) {
+        return partner.heardAt - partner.lateAt > PUNCTUAL_FOR * tuning.electionMillis()
+                && context.now() - context.peers.heardAt(node) > tuning.electionMillis() * 4 / 7;
     }
 
     private boolean isNewlySilent(Partner partner) {
         long silence = context.now() - partner.heardAt;
         return partner.sharedAt > partner.heardAt
-                && silence >= tuning.electionMillis()
+                && (partner.givenUp || silence >= tuning.electionMillis())
                 && silence < 2 * context.settings.get(Setting.DOWN_MILLIS);
     }
 
