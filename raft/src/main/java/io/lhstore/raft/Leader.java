@@ -31,6 +31,9 @@ public final class Leader {
 
     private @Nullable Progress successor;
     private long handOverDeadline;
+    /** What the successor gets for its campaign, once it has caught up. 0 from then on. */
+    private long campaignMillis;
+
     private int heir;
 
     Leader(Raft raft, RaftLog log, RaftHost host) {
@@ -160,6 +163,7 @@ public final class Leader {
     public void handOver(int node, long patienceMillis) {
         successor = members.progress(node);
         handOverDeadline = host.now() + patienceMillis;
+        campaignMillis = patienceMillis;
         hurry();
         replication.sendToAll();
         finishHandOver();
@@ -381,6 +385,8 @@ public final class Leader {
 
     private void finishHandOver() {
         if (successor != null && successor.match.any == log.last() && raft.commit() == log.last()) {
+            handOverDeadline = Math.max(handOverDeadline, host.now() + campaignMillis);
+            campaignMillis = 0;
             sendTakeOver(successor);
         }
     }

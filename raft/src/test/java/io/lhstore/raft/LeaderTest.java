@@ -62,6 +62,22 @@ class LeaderTest {
         assertThat(raft.term()).isEqualTo(5);
     }
 
+    /** One more entry would cost it the election, and the group its leader. */
+    @Test
+    void aSuccessorThatCatchesUpAtTheLastMomentHasTimeToCampaign() {
+        raft.leading().handOver(2, 10);
+        replica.clock += 9;
+        raft.receive(2, answer(Kind.APPENDED).setIndex(2).build());
+        replica.clock += 9;
+        raft.tick();
+        assertThat(raft.leading().isHandingOver()).isTrue();
+
+        raft.receive(2, answer(Kind.APPENDED).setIndex(2).build());
+        replica.clock += 2;
+        raft.tick();
+        assertThat(raft.leading().isHandingOver()).isFalse();
+    }
+
     private static RaftMessage.Builder answer(Kind kind) {
         return RaftMessage.newBuilder().setKind(kind).setTerm(3).setProven(true);
     }
