@@ -280,6 +280,8 @@ final class RocksRows implements Rows, AutoCloseable {
         metrics.put("rows_value_file_bytes", values.bytes());
         metrics.put("rows_value_written_bytes_total", values.bytesWritten());
         metrics.put("rows_value_moved_bytes_total", cleaner.bytesMoved());
+        metrics.put("rows_value_excess_bytes", cleaner.excessGarbageBytes());
+        metrics.put("rows_value_reads_untried_total", values.untriedReads());
         metrics.put("rows_value_erased_bytes_total", values.bytesErased());
         metrics.put("erasure_running", eraser.isAtWork() ? 1L : 0L);
         metrics.put("erasure_age_seconds", eraser.ageMillis() / 1000);

@@ -37,6 +37,8 @@ public enum Counter {
     START_DELAY_TICKS,
     OVERLOAD_REFUSALS,
     ANSWERS_HELD,
+    /** Ticks in which wide scans and loads had used up their share of the time, and yielded to transactions. */
+    BULK_YIELD_TICKS,
     DISK_FULL_REFUSALS,
     DISK_STALLS,
     ELECTIONS_WON,

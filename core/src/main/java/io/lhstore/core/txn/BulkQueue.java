@@ -64,6 +64,9 @@ final class BulkQueue {
 
     void tick() {
         share.tick(isYielding(), running > 0, (double) context.settings.get(Setting.BULK_PERCENT));
+        if (share.isUsedUp()) {
+            context.count(Counter.BULK_YIELD_TICKS);
+        }
         startWaiting();
     }
 

@@ -55,6 +55,7 @@ public final class ValueCleaner {
     private final LongAdder bytesMoved = new LongAdder();
     private final Intake intake = new Intake();
     private @Nullable Evacuation running;
+    private volatile long excessGarbage;
 
     /** Whether its range may have more files. */
     private boolean isPartial;
@@ -78,6 +79,11 @@ public final class ValueCleaner {
 
     public long bytesMoved() {
         return bytesMoved.sum();
+    }
+
+    /** The garbage beyond what the disk has room for, which sets the pace. */
+    public long excessGarbageBytes() {
+        return excessGarbage;
     }
 
     /** Does a bounded amount of work. The stamp is the last change's. */
@@ -109,6 +115,7 @@ public final class ValueCleaner {
      */
     private long budgetBytes() {
         long excess = Math.max(0, excessBytes());
+        excessGarbage = excess;
         double haste = 1 + (double) HASTE * excess / Math.max(1, disk.spareBytes());
         double bytes = haste * (MIN_BYTES_PER_CALL + PASSED_PER_WRITTEN * intake.freshBytes())
                 + (double) excess / CALLS_FOR_EXCESS

@@ -1,5 +1,6 @@
 package io.lhstore.storage.os;
 
+import java.util.concurrent.atomic.LongAdder;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -37,6 +38,7 @@ public final class CachedPages {
     /** An {@code iovec}: the buffer's address, and a length. */
     private final MemorySegment vector = Arena.ofAuto().allocateFrom(JAVA_LONG, buffer.address(), 0);
 
+    private final LongAdder untried = new LongAdder();
     private int rest;
 
     /** A descriptor, or -1, on which every read misses. */
@@ -56,9 +58,15 @@ public final class CachedPages {
         }
     }
 
+    /** The reads that were not tried because of an earlier miss. */
+    public long untried() {
+        return untried.sum();
+    }
+
     /** The caller must check the bytes: the descriptor may just have been closed, and given to another file. */
     public synchronized @Nullable ByteBuffer read(int descriptor, long offset, int length) {
         if (rest > 0 || length > MAX_BYTES) {
+            untried.add(Math.min(rest, 1));
             rest = Math.max(0, rest - 1);
             return null;
         }

@@ -316,6 +316,10 @@ public final class ValueLog implements AutoCloseable {
         return bytesWritten;
     }
 
+    public long untriedReads() {
+        return cachedPages.untried();
+    }
+
     public long bytesErased() {
         return bytesErased.sum();
     }
