@@ -32,12 +32,15 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fills the file system that {@code -Dsmall.disk} names, which must be its own. docs/disk-format.md has the command. */
 @EnabledIfSystemProperty(named = "small.disk", matches = ".+")
 @Timeout(120)
+@Execution(ExecutionMode.SAME_THREAD)
 class FullDiskTest {
     private static final int ROWS = 30_000;
 

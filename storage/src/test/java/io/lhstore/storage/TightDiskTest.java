@@ -7,11 +7,13 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.storage.os.Disk;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -19,6 +21,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Small rows, which only compactions can remove, on a disk that says that it is small. */
 @Timeout(90)
@@ -74,15 +78,24 @@ class TightDiskTest {
         }
     }
 
-    /** Nothing can hold back a compaction that began while there was room. */
-    private long usedOnceQuiet() throws InterruptedException {
-        for (long last = -1; ; Thread.sleep(1000)) {
-            long now = used();
-            if (now == last) {
-                return now;
-            }
-            last = now;
+    private long metric(String name) {
+        return rows.metrics().get(name);
+    }
+
+    /** Waits until no compaction is due or running, and their old tables are deleted. */
+    private void settle() throws InterruptedException {
+        rows.flush();
+        while (metric("rows_compaction_pending_bytes") > 0
+                || metric("rows_compactions_running") > 0
+                || tableBytes() > metric("rows_table_file_bytes")) {
+            leastFree = Math.min(leastFree, disk.freeBytes());
+            Thread.sleep(1);
         }
+    }
+
+    private long tableBytes() {
+        File[] tables = path.resolve("rows").toFile().listFiles((_, name) -> name.contains(".sst"));
+        return Arrays.stream(tables).mapToLong(File::length).sum();
     }
 
     private static ByteString value(int row, int round) {
@@ -121,55 +134,75 @@ class TightDiskTest {
         }
     }
 
-    /** As 2 GB on 5,300 MiB, with much memory, at an eightieth of the size and at a pace that compactions can follow. */
+    /** As 2 GB on 5,300 MiB, with much memory, at an eightieth of the size. Compactions finish between two flushes. */
     @Test
     void overwritesLeaveTheReserveAlone() throws Exception {
         open(130 * MIB, 63 * MIB);
         int count = 50_000;
         for (int round = 0; round < 2; round++) {
-            for (int from = 0; from < count; from += 10 * BATCH) {
-                write(from, from + 10 * BATCH, round);
-                while (rows.metrics().get("rows_compaction_pending_bytes") > 0) {
-                    leastFree = Math.min(leastFree, disk.freeBytes());
-                    Thread.sleep(10);
-                }
+            for (int from = 0; from < count; from += BATCH) {
+                write(from, from + BATCH, round);
+                settle();
             }
         }
         check(0, count, 1);
         assertThat(leastFree).isGreaterThan(capacity / 16);
     }
 
-    @Test
-    void deletionsMakeRoomAfterAnotherProgramHasTakenIt() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletionsMakeRoomAfterAnotherProgramHasTakenIt(boolean duringACompaction) throws Exception {
         open(48 * MIB, 100_000 * MIB);
         int count = 110_000;
         write(0, count, 0);
-        rows.flush();
-        while (rows.metrics().get("rows_level0_tables") > 1) {
-            if (rows.metrics().get("rows_compaction_pending_bytes") == 0) {
-                write(0, 1, 0);
-                rows.flush();
-            }
-            Thread.sleep(20);
+        for (settle(); metric("rows_level0_tables") > 1; settle()) {
+            write(0, 1, 0);
         }
-        // Too few tables to be merged, and more bytes than there will be room to merge.
-        for (int table = 0; table < 6; table++) {
-            write(1 + table * 6 * BATCH, 1 + (table + 1) * 6 * BATCH, 1);
-            rows.flush();
-        }
-        long before = usedOnceQuiet();
+        overwriteInSixTables();
+        long before = used();
         capacity = before + 22 * MIB;
+        while (duringACompaction && metric("rows_compactions_abandoned_total") == 0) {
+            takeTheRoomDuringACompaction();
+        }
+        leastFree = disk.freeBytes();
 
         for (int from = count / 8; from < count; from += count / 8) {
             write(from, from + count / 8, -1);
-            collectUntil(() -> rows.metrics().get("rows_compaction_pending_bytes") == 0);
+            collectUntil(() -> metric("rows_compaction_pending_bytes") == 0);
         }
         collectUntil(() -> used() < before / 3);
 
         assertThat(leastFree).isPositive();
-        assertThat(rows.metrics().get("rows_compaction_pieces_total")).isPositive();
+        assertThat(metric("rows_compaction_pieces_total")).isPositive();
         check(1, count / 8, 1);
         check(count / 8, count, -1);
+    }
+
+    /** Too few to be merged, and more bytes than there will be room to merge. */
+    private void overwriteInSixTables() throws InterruptedException {
+        for (int table = 0; table < 6; table++) {
+            write(1 + table * 6 * BATCH, 1 + (table + 1) * 6 * BATCH, 1);
+            settle();
+        }
+    }
+
+    /** If the compaction ends before the node has noticed, this leaves things ready for another try. */
+    private void takeTheRoomDuringACompaction() throws InterruptedException {
+        long tight = capacity;
+        capacity = 100_000 * MIB;
+        while (metric("rows_level0_tables") > 1 && metric("rows_compactions_running") == 0) {
+            write(0, 1, 0);
+            rows.flush();
+        }
+        capacity = tight;
+        write(0, 1, 0);
+        rows.flush();
+        if (metric("rows_compactions_abandoned_total") == 0) {
+            capacity = 100_000 * MIB;
+            settle();
+            overwriteInSixTables();
+            capacity = tight;
+        }
     }
 
     @Test
@@ -179,10 +212,11 @@ class TightDiskTest {
         for (int flush = 0; flush < 40; flush++) {
             write(0, 1 + flush % 7, flush);
             rows.flush();
-            long written = rows.metrics().get("rows_compaction_written_bytes_total");
+            long written = metric("rows_compaction_written_bytes_total");
             assertThat(written).isGreaterThanOrEqualTo(last);
             last = written;
         }
-        assertThat(last).isPositive();
+        settle();
+        assertThat(metric("rows_compaction_written_bytes_total")).isPositive();
     }
 }

@@ -49,7 +49,6 @@ final class BlockSizes {
     private static MutableColumnFamilyOptions blocksOf(long bytes) {
         return MutableOptions.of(
                 MutableColumnFamilyOptions.class,
-                "block_based_table_factory",
-                "{block_size=" + bytes + ";metadata_block_size=" + bytes + "}");
+                Map.of("block_based_table_factory", "{block_size=" + bytes + ";metadata_block_size=" + bytes + "}"));
     }
 }

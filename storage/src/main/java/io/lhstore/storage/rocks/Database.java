@@ -21,7 +21,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.StampedLock;
 import java.util.stream.IntStream;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -52,11 +51,6 @@ public final class Database {
     private static final Logger LOG = LoggerFactory.getLogger(Database.class);
     private static final long PACE_MILLIS = 200;
 
-    private static final long MAX_PIECE_BYTES = 1 << 30;
-
-    /** RocksDB tries a compaction that did not fit again after this time. */
-    private static final Duration RETRY = Duration.ofSeconds(1);
-
     public final RocksDB rocks;
     public final Tuning tuning;
     public final JobSizes jobSizes;
@@ -79,8 +73,7 @@ public final class Database {
             Executors.newSingleThreadScheduledExecutor(ThreadPriority.ORDINARY.threads("rows-pace"));
     private final ScheduledExecutorService rescuer =
             Executors.newSingleThreadScheduledExecutor(ThreadPriority.BACKGROUND.threads("rows-piecewise"));
-    private final LongAdder piecewiseSteps = new LongAdder();
-    private long backgroundErrors;
+    private final CompactionRoom room;
 
     /** When each flush in progress began. */
     private final Queue<Long> flushNanos = new ConcurrentLinkedQueue<>();
@@ -123,6 +116,7 @@ public final class Database {
         unlogged = new WriteOptions().setDisableWAL(true);
         blockSizes = new BlockSizes(rocks, List.of(versions, notes));
         jobSizes = new JobSizes(rocks, versions, List.of(notes, state), tuning.stageBytes);
+        room = new CompactionRoom(rocks, families, tuning, jobSizes, folder, disk);
         try {
             run(() -> {
                 whenThereIsRoom(blockSizes::review);
@@ -188,37 +182,20 @@ public final class Database {
     /** It has a thread of its own, since every other may be waiting for a compaction that this would let go on. */
     private synchronized void pace() {
         try {
-            long free = disk.freeBytes();
-            tuning.limitCompactionsTo(free);
-            tuning.compactionRate.adjust(pendingBytes(), level0Tables(), free);
-        } catch (RocksDBException | UncheckedIOException e) {
-            LOG.debug("Compactions keep their pace", e);
+            tuning.compactionRate.adjust(pendingBytes(), level0Tables(), disk.freeBytes());
+            room.review();
+        } catch (RocksDBException | IOException | UncheckedIOException e) {
+            LOG.debug("Compactions keep their limits", e);
         }
     }
 
-    /** RocksDB counts each compaction that it refused for lack of room as an error. */
     private void makeCompactionsFit() {
         try {
-            jobSizes.fit(disk.freeBytes());
-            long errors = rocks.getLongProperty("rocksdb.background-errors");
-            boolean goesOn = errors > backgroundErrors;
-            backgroundErrors = errors;
-            for (long end = System.nanoTime() + RETRY.toNanos(); goesOn && end - System.nanoTime() > 0; ) {
-                goesOn = compactPiece(versions);
-                goesOn |= compactPiece(notes);
-                goesOn |= compactPiece(state);
-            }
+            room.compactRefusedInPieces();
         } catch (RocksDBException | UncheckedIOException e) {
             // As when RocksDB has taken the same tables. A failure that matters also fails writes.
             LOG.debug("A step of compaction is put off", e);
         }
-    }
-
-    private boolean compactPiece(ColumnFamilyHandle family) throws RocksDBException {
-        long room = Math.min(tuning.roomForCompactions(disk.freeBytes()) * 3 / 4, MAX_PIECE_BYTES);
-        boolean stepped = new PiecewiseCompaction(rocks, family, room).step();
-        piecewiseSteps.add(stepped ? 1 : 0);
-        return stepped;
     }
 
     /** The manifest names the first and the last key of each table that there has been since it was begun. */
@@ -232,8 +209,9 @@ public final class Database {
     }
 
     private void limitManifest(int bytes, int growthPercent) throws RocksDBException {
-        rocks.setDBOptions(MutableOptions.of(MutableDBOptions.class, "max_manifest_file_size", "" + bytes));
-        rocks.setDBOptions(MutableOptions.of(MutableDBOptions.class, "max_manifest_space_amp_pct", "" + growthPercent));
+        rocks.setDBOptions(MutableOptions.of(
+                MutableDBOptions.class,
+                Map.of("max_manifest_file_size", bytes, "max_manifest_space_amp_pct", growthPercent)));
     }
 
     /** For how long the oldest flush in progress has run, or zero. */
@@ -296,15 +274,14 @@ public final class Database {
 
     public Map<String, Long> metrics() throws RocksDBException {
         Map<String, String> levels = rocks.getMapProperty(versions, "rocksdb.cfstats");
-        Map<String, Long> metrics = new TreeMap<>();
+        Map<String, Long> metrics = new TreeMap<>(room.metrics());
         metrics.put("rows_flush_written_bytes_total", writtenBytes(levels, 0));
         metrics.put(
                 "rows_compaction_written_bytes_total",
                 IntStream.range(1, Tuning.LEVELS)
                         .mapToLong(level -> writtenBytes(levels, level))
                         .sum());
-        metrics.put("rows_compaction_pieces_total", piecewiseSteps.sum());
-        metrics.put("rows_first_level_bytes", jobSizes.firstLevelBytes());
+        metrics.put("rows_compactions_running", rocks.getLongProperty("rocksdb.num-running-compactions"));
         metrics.put("rows_compaction_bytes_per_second", tuning.compactionRate.limiter.getBytesPerSecond());
         metrics.put("rows_compaction_pending_bytes", pendingBytes());
         metrics.put("rows_level0_tables", level0Tables());

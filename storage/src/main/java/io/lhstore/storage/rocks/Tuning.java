@@ -48,9 +48,6 @@ public final class Tuning implements AutoCloseable {
 
     private static final long DELETED_BYTES_PER_STEP = 8 << 20;
 
-    /** Tables that wait to be deleted may take this share of the free space. More are deleted at once. */
-    private static final int FREE_PER_UNDELETED = 8;
-
     /** Two stages with their tables, the batch of a drain, two memtables, and the buffers of flushes and compactions. */
     private static final int STAGES_OF_MEMORY = 7;
 
@@ -65,7 +62,8 @@ public final class Tuning implements AutoCloseable {
     /** So that the default reserve, a sixteenth of a small disk, has room for four flushes. */
     private static final int STAGES_OF_DISK = 64;
 
-    private static final long OUT_OF_REACH_BYTES = 1L << 50;
+    /** With so many, RocksDB stops writes. */
+    static final int MOST_LEVEL0_TABLES = 60;
 
     /** RocksDB begins a new manifest once the old one has grown by this much. */
     static final int MANIFEST_GROWTH_PERCENT = 500;
@@ -85,7 +83,7 @@ public final class Tuning implements AutoCloseable {
     public final long keyFilterBytes;
     private final BloomFilter bloom = new BloomFilter(10);
 
-    private final SstFileManager files;
+    final SstFileManager files;
 
     /** @param storedBytes the size of the tables so far, which decides whether filters over all keys can fit */
     Tuning(long memoryBytes, long diskBytes, long storedBytes) throws RocksDBException {
@@ -137,22 +135,6 @@ public final class Tuning implements AutoCloseable {
         small = family(stageBytes / 4, "");
     }
 
-    /**
-     * Holds back compactions that would not fit. One that runs out of space also stops all flushes, and with them all
-     * clean-up, until the whole of it would. RocksDB has only a limit that flushes must keep too, so that is set out of
-     * their reach, and compactions are told to stay as far below it.
-     */
-    void limitCompactionsTo(long freeBytes) {
-        files.setMaxAllowedSpaceUsage(files.getTotalSize() + freeBytes + OUT_OF_REACH_BYTES);
-        files.setCompactionBufferSize(OUT_OF_REACH_BYTES + freeBytes - roomForCompactions(freeBytes));
-        files.setMaxTrashDBRatio((double) freeBytes / FREE_PER_UNDELETED / (double) (files.getTotalSize() + 1));
-    }
-
-    /** The rest is for flushes. Compactions get a share until one flush is left, since they free space. */
-    long roomForCompactions(long freeBytes) {
-        return Math.max(freeBytes - 2L * stageBytes, Math.max(0, freeBytes - stageBytes) / 2);
-    }
-
     /** RocksDB can lower its threads' priority only all the way, but they inherit that of the one that starts them. */
     private static void startThreads() {
         try (ExecutorService starter =
@@ -177,8 +159,8 @@ public final class Tuning implements AutoCloseable {
                         memtable_prefix_bloom_size_ratio=0.02
                         memtable_max_range_deletions=200
                         level0_slowdown_writes_trigger=%d
-                        level0_stop_writes_trigger=60
-                        """.formatted(memtable, CompactionRate.TOO_MANY_TABLES) + own)))
+                        level0_stop_writes_trigger=%d
+                        """.formatted(memtable, CompactionRate.TOO_MANY_TABLES, MOST_LEVEL0_TABLES) + own)))
                 .setTableFormatConfig(new BlockBasedTableConfig()
                         .setFormatVersion(TABLE_FORMAT)
                         .setChecksumType(ChecksumType.kXXH3)

@@ -1,5 +1,6 @@
 package io.lhstore.storage.log;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -68,6 +69,38 @@ class SegmentedLogTest extends LogContract {
             contents.put(file, Files.readAllBytes(file));
         }
         return contents;
+    }
+
+    @Test
+    void aFreshStartLeavesNothingOfDroppedBatchesInAnyFile() throws IOException {
+        Log fresh = restart();
+        fresh.replay(0, _ -> {});
+        long sequence = 0;
+        // Enough for segments that are spare, and for one that is partly written over.
+        while (sequence < 60) {
+            fresh.append(withText(++sequence, "secret".repeat(20_000)));
+            fresh.dropThrough(sequence / 25 * 25);
+        }
+        fresh.startAfresh();
+        fresh.append(withText(++sequence, "kept"));
+        long checkpoint = sequence;
+        fresh.dropThrough(checkpoint);
+        for (int files = contents().size(); files > 0; files--) {
+            fresh.append(withText(++sequence, "kept"));
+        }
+
+        assertThat(contents().values()).noneMatch(bytes -> new String(bytes, ISO_8859_1).contains("secret"));
+        List<Long> replayed = new ArrayList<>();
+        restart().replay(checkpoint, batch -> replayed.add(batch.getSequence()));
+        assertThat(replayed).startsWith(checkpoint + 1).endsWith(sequence);
+    }
+
+    private static LogBatch withText(long sequence, String text) {
+        Snapshot.Builder snapshot = Snapshot.newBuilder().setState(ByteString.copyFromUtf8(text));
+        return LogBatch.newBuilder()
+                .setSequence(sequence)
+                .addRecords(LogRecord.newBuilder().setInstalled(snapshot))
+                .build();
     }
 
     private long bytesOnDisk() throws IOException {
