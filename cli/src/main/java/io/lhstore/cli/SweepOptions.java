@@ -1,5 +1,6 @@
 package io.lhstore.cli;
 
+import java.util.List;
 import io.lhstore.client.admin.Admin;
 import io.lhstore.client.admin.Sweep;
 import io.lhstore.client.admin.Sweeps;
@@ -37,8 +38,9 @@ final class SweepOptions {
         long began = System.nanoTime();
         reportedAt = began;
         Sweeps sweeps = admin.sweeps();
+        List<Sweep> earlier = sweeps.list();
         Sweep started = sweeps.start(narrow(task));
-        if (started.timestamp() != 0) {
+        if (started.timestamp() != 0 && earlier.stream().anyMatch(sweep -> sweep.id() == started.id())) {
             System.err.printf(
                     "joined sweep %d, which leaves the keys that were written after %s%n",
                     started.id(), Instant.ofEpochMilli(Timestamps.millis(started.timestamp())));
