@@ -1,12 +1,12 @@
 package io.lhstore.cli;
 
-import java.util.List;
 import io.lhstore.client.admin.Admin;
 import io.lhstore.client.admin.Sweep;
 import io.lhstore.client.admin.Sweeps;
 import io.lhstore.protocol.Timestamps;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import picocli.CommandLine.Option;
 
 /** Which keys a sweep acts on, and how its command waits for it. */

@@ -11,11 +11,9 @@ import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the steps of a node's sweeps. Each is an ordinary transaction that reads a page of keys at its start, and writes
@@ -26,11 +24,6 @@ final class SweepSteps {
     private static final int STARTS_AT_ONCE = 256;
 
     private static final int START_MILLIS = 1000;
-
-    /** A value may have megabytes, and nobody knows before it has come. */
-    private static final int OLD_VALUES_AT_ONCE = 4;
-
-    private static final int TRANSACTION_BYTES = 256 << 10;
 
     private final Engine engine;
     private final Queue<CompletableFuture<Long>> starts = new ArrayDeque<>();
@@ -105,6 +98,7 @@ final class SweepSteps {
                     .setKeysOnly(!isRewind())
                     .getFilterBuilder()
                     .setWrittenBefore(plan.getWrittenBefore())
+                    .setUndo(isRewind())
                     .setLast(step.lastPosition())
                     .setRowPrefix(task.getRowPrefix())
                     .setColumnPrefix(task.getColumnPrefix());
@@ -121,52 +115,25 @@ final class SweepSteps {
         /** Gives the call that ends the step. */
         CompletableFuture<Runnable> run() {
             return engine.call(Engine.request(step.from(), start).setChanges(scan), deadline)
-                    .thenCompose(this::write)
+                    .thenAccept(this::write)
                     .thenCompose(written -> commit())
                     .thenApply(committed -> () -> step.succeeded(writes.view().size(), hasMore() ? resume : null));
         }
 
-        private CompletableFuture<Void> write(Response page) {
+        private void write(Response page) {
             if (page.getCode() != Response.Code.OK) {
                 throw Engine.failure(page);
             }
             resume = page.getResume();
-            if (isRewind()) {
-                return putBack(page.getEntriesList());
-            }
             for (Response.Entry entry : page.getEntriesList()) {
-                writes.delete(
-                        task.getAction() == SweepTask.Action.BACKFILL
-                                ? Notices.trigger(task.getName(), entry.getKey(), start)
-                                : entry.getKey());
+                if (task.getAction() == SweepTask.Action.BACKFILL) {
+                    writes.delete(Notices.trigger(task.getName(), entry.getKey(), start));
+                } else if (isRewind() && !entry.getDeleted()) {
+                    writes.copy(entry.getKey(), Optional.of(entry.getValue()));
+                } else {
+                    writes.delete(entry.getKey());
+                }
             }
-            return CompletableFuture.completedFuture(null);
-        }
-
-        private CompletableFuture<Void> putBack(List<Response.Entry> changed) {
-            if (changed.isEmpty()) {
-                return CompletableFuture.completedFuture(null);
-            } else if (writes.bytes() > TRANSACTION_BYTES) {
-                resume = changed.get(0).getKey();
-                return CompletableFuture.completedFuture(null);
-            }
-            List<ByteString> keys = changed.stream()
-                    .limit(OLD_VALUES_AT_ONCE)
-                    .map(Response.Entry::getKey)
-                    .toList();
-            step.sending(keys.size());
-            return Txn.getEach(engine, keys, task.getTo(), deadline, (index, old) -> putBack(changed.get(index), old))
-                    .thenCompose(read -> putBack(changed.subList(keys.size(), changed.size())));
-        }
-
-        private @Nullable StoreException putBack(Response.Entry now, Response old) {
-            if (old.getCode() != Response.Code.OK) {
-                return Engine.failure(old);
-            }
-            if (old.hasValue() == now.getDeleted() || !old.getValue().equals(now.getValue())) {
-                writes.copy(now.getKey(), old.hasValue() ? Optional.of(old.getValue()) : Optional.empty());
-            }
-            return null;
         }
 
         private CompletableFuture<Long> commit() {

@@ -58,8 +58,10 @@ public final class Sweeper {
         Map<Name, Pass> before = passes;
         passes = new LinkedHashMap<>();
         for (ClusterJob job : context.layout.jobs()) {
+            // One that is being stopped takes no more steps, but reports its last ones.
             if (SweepPlans.isRunning(job)
-                    && job.getSweep().getStage() == SweepPlan.Stage.SWEEPING
+                    && (job.getSweep().getStage() == SweepPlan.Stage.SWEEPING
+                            || job.getSweep().getStage() == SweepPlan.Stage.STOPPING)
                     && !RecoveryPlans.isRunning(context.layout.recovery())) {
                 Name name = new Name(generation, job.getRound(), job.getSweep().getTimestamp());
                 Pass known = before.remove(name);

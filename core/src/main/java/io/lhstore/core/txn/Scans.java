@@ -64,7 +64,7 @@ public final class Scans {
     }
 
     void serve(Call call) {
-        if (lacksDeletions(call)) {
+        if (lacksHistory(call)) {
             return;
         }
         context.count(Counter.SCANS);
@@ -144,12 +144,14 @@ public final class Scans {
         Function<Rows, Response.Builder> read = rows -> page(rows, call.request(), range, bytes, undecided);
         Consumer<Response.Builder> answer = answer(call, tenure.applied(), cells::oldest, context);
         Consumer<Response.Builder> done = tenure.whileLasting(page -> {
-            if (!lacksDeletions(call)) {
+            if (!lacksHistory(call)) {
                 answer.accept(page);
             }
         });
         // Recent changes are as many as the writes, and their reader can't yield without falling behind for good.
-        if (listing || ScanFilters.isRecent(call.request().getChanges().getSince(), lease.newestTimestamp())) {
+        if (listing
+                || (!scan.getFilter().getUndo()
+                        && ScanFilters.isRecent(call.request().getChanges().getSince(), lease.newestTimestamp()))) {
             context.rows.read(read, page -> page.build().getSerializedSize(), done);
         } else {
             queue.run(call, read, done);
@@ -157,9 +159,11 @@ public final class Scans {
     }
 
     /** If true, the call has been answered. Below the horizon, the rows were replaced with no record of it. */
-    private boolean lacksDeletions(Call call) {
+    private boolean lacksHistory(Call call) {
         long since = call.request().getChanges().getSince();
-        long oldest = Math.max(context.deletionsFrom(), bucket.availability().horizon());
+        long oldest = call.request().getChanges().getFilter().getUndo()
+                ? cells.oldest()
+                : Math.max(context.deletionsFrom(), bucket.availability().horizon());
         return since != 0 && SafePoint.refuses(call, since, oldest, context);
     }
 
@@ -190,6 +194,9 @@ public final class Scans {
                 bytes,
                 changes.getKeysOnly(),
                 key -> shows(scan, key) && !undecided.contains(key)));
+        if (changes.getFilter().getUndo()) {
+            page = Undoing.of(page, rows, changes.getSince(), bytes);
+        }
         Response.Builder response = Response.newBuilder();
         for (Version version : page.versions()) {
             response.addEntries(Response.Entry.newBuilder()
