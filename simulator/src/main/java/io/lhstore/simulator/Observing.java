@@ -15,10 +15,12 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.simulator.world.Dice;
+import io.lhstore.simulator.world.Violation;
 import io.lhstore.simulator.world.World;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -82,12 +84,27 @@ final class Observing {
         calm = true;
         world.await(Simulation.PATIENCE, () -> defined ? null : "the observers are not defined");
         List<Boolean> idle = new ArrayList<>();
+        List<Long> backlogs = new ArrayList<>();
         persist(
                 () -> Backlogs.ofAll(operator.engine)
-                        .thenCompose(first -> Backlogs.ofAll(operator.engine)
-                                .thenApply(second -> Backlogs.wasIdleBetween(first, second))),
+                        .thenCompose(first -> Backlogs.ofAll(operator.engine).thenApply(second -> {
+                            backlogs.add(pending(second));
+                            return Backlogs.wasIdleBetween(first, second);
+                        })),
                 () -> idle.add(true));
-        world.await(2 * Simulation.PATIENCE, () -> idle.isEmpty() ? "the observers still have work" : null);
+        // A long run can leave slow workers thousands of keys. They get more time only for as long as they halve those.
+        for (int from = 0; !world.runUntil(() -> !idle.isEmpty(), 2 * Simulation.PATIENCE); from = backlogs.size()) {
+            Violation.unless(
+                    from < backlogs.size() && 2 * backlogs.getLast() < backlogs.get(from),
+                    () -> "no progress in 120 s: the observers still have work");
+        }
+    }
+
+    private static long pending(List<BucketBacklog> survey) {
+        return survey.stream()
+                .flatMap(bucket -> bucket.getObserversList().stream())
+                .mapToLong(BucketBacklog.Observer::getPending)
+                .sum();
     }
 
     /** Once they are idle, and the rows show all that was committed. */
