@@ -66,6 +66,8 @@ class HoldingBackTest extends Script {
     private void start() {
         start(5, BUCKETS);
         cluster.wires.setWeather(new Weather(0, 0, Latency.steady(5 * MILLI)));
+        // Otherwise a second's rate varies by a tenth, whichever store is being timed.
+        cluster.wires.keepOrder();
     }
 
     private int rate(Client client, int bucket) {

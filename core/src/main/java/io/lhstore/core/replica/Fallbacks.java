@@ -9,15 +9,10 @@ import java.util.List;
 
 /**
  * Watches the entries that went only to the followers that their commit needs, and has them sent to the others when
- * that takes too long: one to two periods. The period adapts to the network and the disks.
+ * that takes too long: one to two periods.
  */
 final class Fallbacks {
-    private static final double SHORTEST_MICROS = 500;
-    private static final double LONGEST_MICROS = 10_000;
-    private static final double GROWTH = 0.1;
-
-    /** The period settles where it is missed once for this many entries. */
-    private static final double ENTRIES_PER_MISS = 50;
+    private static final long PERIOD_MICROS = 10_000;
 
     private record Watched(Replica replica, Leader leader, long index) {}
 
@@ -25,7 +20,6 @@ final class Fallbacks {
     private final IntSet late = new IntOpenHashSet();
     private List<Watched> young = new ArrayList<>();
     private List<Watched> old = new ArrayList<>();
-    private double periodMicros = 2000;
 
     Fallbacks(Context context) {
         this.context = context;
@@ -48,16 +42,12 @@ final class Fallbacks {
     }
 
     private void review() {
-        int missed = 0;
         for (Watched watched : old) {
             if (watched.replica.raft().leading() == watched.leader
                     && watched.leader.fallBack(watched.index, late::add)) {
                 watched.replica.wake();
-                missed++;
             }
         }
-        double change = Math.min(missed, 1) - Math.min(old.size() / ENTRIES_PER_MISS, 0.5);
-        periodMicros = Math.clamp(periodMicros * (1 + GROWTH * change), SHORTEST_MICROS, LONGEST_MICROS);
         old = young;
         young = new ArrayList<>();
         if (!old.isEmpty()) {
@@ -66,6 +56,6 @@ final class Fallbacks {
     }
 
     private void setAlarm() {
-        context.disk.after((long) periodMicros, this::review);
+        context.disk.after(PERIOD_MICROS, this::review);
     }
 }
