@@ -36,6 +36,15 @@ class OverloadTest extends Script {
 
     @Test
     void aSlowTransactionThatIsInNobodysWayIsSeldomAskedAbout() {
+        assertThat(questionsInSixSeconds(false)).isBetween(1, 10);
+    }
+
+    @Test
+    void norIsOneThatAReaderWaitsFor() {
+        assertThat(questionsInSixSeconds(true)).isBetween(1, 10);
+    }
+
+    private int questionsInSixSeconds(boolean inTheWay) {
         start(5, 5);
         Hold<Request> decision = hold(Request.class, Script::isPrimaryCommit);
         int[] questions = {0};
@@ -45,9 +54,13 @@ class OverloadTest extends Script {
             return frame;
         });
         CompletableFuture<Long> slow = write(someone, "1", keyIn(1, 5, "a"), keyIn(2, 5, "bb"));
-        world.run(6 * SECOND);
+        world.run(SECOND / 10);
+        if (inTheWay) {
+            var _ = read(client(), keyIn(2, 5, "bb"));
+        }
+        world.run(6 * SECOND - SECOND / 10);
         decision.release();
         await(slow);
-        assertThat(questions[0]).isBetween(1, 10);
+        return questions[0];
     }
 }

@@ -27,7 +27,7 @@ final class Primaries {
     /** By start timestamp. An owner may be heard before its primary lock arrives. */
     private final Long2LongMap renewedAt = new Long2LongOpenHashMap();
 
-    /** Checks that wait for a decision, by start timestamp, until the next sweep at most. */
+    /** Checks that wait for a decision, by start timestamp. Each sweep looks at them again. */
     private Map<Long, Waiters> undecided = new LinkedHashMap<>();
 
     Primaries(Tenure tenure, Cells cells) {
@@ -141,7 +141,12 @@ final class Primaries {
     private void awaitDecision(Call call) {
         undecided
                 .computeIfAbsent(call.request().getTimestamp(), _ -> new Waiters())
-                .add(call, () -> serve(call, false));
+                .add(call, () -> serve(call, isStillLocked(call)));
+    }
+
+    /** To answer "undecided" would only bring the question back, from every bucket where the transaction is in the way. */
+    private boolean isStillLocked(Call call) {
+        return cells.obtain(call.request().getKey()).isLockedBy(call.request().getTimestamp());
     }
 
     private void decided(long start) {
