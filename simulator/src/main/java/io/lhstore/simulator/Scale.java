@@ -91,6 +91,9 @@ final class Scale {
         @Option(names = "--hot", paramLabel = "X", description = "The share of the transactions that write one score.")
         double hotShare;
 
+        @Option(names = "--pages", paramLabel = "N", description = "For each node. Few make conflicts. Default: 20000.")
+        int pages = 20_000;
+
         @Option(names = "--cold", description = "The clients wake with no connections, and all code is slow at first.")
         boolean cold;
 
@@ -104,7 +107,6 @@ final class Scale {
     private static final int NODES_PER_MACHINE = 4;
     private static final int NODES_PER_RELAY = 25;
     private static final int STORES_PER_GENERATOR = 10;
-    private static final int PAGES_PER_NODE = 20_000;
     private static final int SPLITS_SLEPT_THROUGH = 300;
     private static final int BUCKET_BYTES = 64 << 10;
     private static final String BALLAST = "b".repeat(4000);
@@ -334,7 +336,7 @@ final class Scale {
     }
 
     private String row(String kind) {
-        return kind + dice.nextInt(PAGES_PER_NODE * shape.nodes);
+        return kind + dice.nextInt(shape.pages * shape.nodes);
     }
 
     /** At one instant: workers die at every stage, the oracle's leader crashes, and a machine is replaced. */

@@ -241,7 +241,6 @@ public final class Node {
 
     private void receiveFromPeer(int from, Frame frame) {
         context.peers.heard(frame, context.now());
-        coordination.heard(from, frame.getStartDelayMillis());
         frame.getRaftList().forEach(message -> replicas.receive(from, message));
         frame.getResponsesList().forEach(response -> highWater.note(response.getTimestamp()));
         frame.getRequestsList().forEach(request -> highWater.note(request.getTimestamp()));

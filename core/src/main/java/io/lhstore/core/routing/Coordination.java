@@ -15,8 +15,6 @@ import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -34,15 +32,10 @@ public final class Coordination {
     /** With fewer, a node has time for its clients' frames, and a coordinator only adds a hop. */
     private static final int LEAST_CLIENTS = 128;
 
-    private static final int DELAY_MEMORY_MILLIS = 2000;
-
     private final Context context;
     private final Router router;
     private final Directory directory;
     private final Admission admission;
-
-    /** Of the peers that ask for one. */
-    private final Int2IntMap startDelays = new Int2IntOpenHashMap();
 
     private Coordinator.@Nullable Factory factory;
     private @Nullable Run run;
@@ -152,21 +145,11 @@ public final class Coordination {
     /** The longest of this node and the first keys' leaders, which the client does not hear itself. */
     private int startDelay(Coordinate order) {
         int delay = admission.startDelayMillis();
-        if (!startDelays.isEmpty()) {
-            for (KeyName name : order.getRead().getKeysList()) {
-                int leader = directory.leaderOf(context.layout.owner(Keys.hash(Coordinator.keyOf(name))));
-                delay = Math.max(delay, startDelays.get(leader));
-            }
+        for (KeyName name : order.getRead().getKeysList()) {
+            int leader = directory.leaderOf(context.layout.owner(Keys.hash(Coordinator.keyOf(name))));
+            delay = Math.max(delay, context.peers.startDelayMillis(leader, context.now()));
         }
         return delay;
-    }
-
-    public void heard(int node, int startDelayMillis) {
-        if (startDelayMillis > 0) {
-            startDelays.put(node, startDelayMillis);
-        } else {
-            startDelays.remove(node);
-        }
     }
 
     /** Whether clients that could go either way should leave their small transactions to a coordinator. */
@@ -175,7 +158,6 @@ public final class Coordination {
     }
 
     public void tick() {
-        startDelays.keySet().removeIf((int node) -> context.now() - context.peers.heardAt(node) > DELAY_MEMORY_MILLIS);
         inviting = context.surroundings.clients() >= LEAST_CLIENTS
                 && context.layout.members().stream()
                                 .filter(member -> member.getState() != Member.State.REMOVED)

@@ -1,7 +1,10 @@
 package io.lhstore.core.routing;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * How long clients should hold a new transaction that needs this node. The delay is a queue that the node keeps at its
@@ -9,12 +12,14 @@ import java.util.Deque;
  * as many transactions start, however many clients there are. So the node's own queue sets how fast the delay changes.
  */
 final class StartDelay {
-    /** A queue counts only if it lasts this long, and for some samples. A pause and the long turn after it do not. */
-    private static final int WINDOW_MILLIS = 100;
+    /** The queue is the mean over this long, and over some samples. */
+    private static final int WINDOW_MILLIS = 300;
 
-    private static final int LEAST_SAMPLES = 3;
+    private static final int LEAST_SAMPLES = 6;
+    /** The longest samples are left out, so that a pause and the long turn after it count for nothing. */
+    private static final int OUTLIERS = 2;
     /** A node that is late with fewer requests in a window is late for some other reason. */
-    private static final int LEAST_REQUESTS = 10;
+    private static final int LEAST_REQUESTS = 30;
 
     /** The delay's growth with a queue of twice the target. */
     private static final double GAIN = 0.5;
@@ -28,8 +33,8 @@ final class StartDelay {
     private static final double CALM_MILLIS = 250;
 
     /**
-     * A delay relieves only part of a node's work, and a longer queue makes larger batches. So each millisecond of queue
-     * beyond the target is worth only this much delay, up to a few times the target.
+     * A node that is overloaded alone gets much work that its delay does not hold back, and a longer queue makes larger
+     * batches. So there each millisecond of queue beyond the target is worth only this much delay, up to a few targets.
      */
     private static final int DELAY_PER_QUEUE = 20;
 
@@ -38,7 +43,7 @@ final class StartDelay {
     private static final int LONGEST_STEP_MILLIS = 1000;
     private static final int LONGEST_MILLIS = 60_000;
 
-    private record Sample(long at, long queueMillis, long requests) {}
+    private record Sample(long at, long step, long queueMillis, long requests) {}
 
     private final long targetMillis;
     private final Deque<Sample> window = new ArrayDeque<>();
@@ -46,6 +51,7 @@ final class StartDelay {
     private long queuedAt;
     private long standingMillis;
     private double millis;
+    private boolean alone;
 
     StartDelay(long targetMillis) {
         this.targetMillis = targetMillis;
@@ -56,15 +62,18 @@ final class StartDelay {
         requests++;
     }
 
-    /** @param queueMillis how long work now waits in this node */
-    void sample(long now, long queueMillis) {
+    /**
+     * @param queueMillis how long work now waits in this node
+     * @param alone whether few of its peers ask for a delay
+     */
+    void sample(long now, long queueMillis, boolean alone) {
+        this.alone = alone;
         long step = window.isEmpty() ? 0 : Math.min(now - window.getLast().at, LONGEST_STEP_MILLIS);
-        window.add(new Sample(now, queueMillis, requests));
+        window.add(new Sample(now, step, queueMillis, requests));
         while (window.size() > LEAST_SAMPLES && now - window.getFirst().at > WINDOW_MILLIS) {
             window.remove();
         }
-        standingMillis = queueMillis;
-        window.forEach(sample -> standingMillis = Math.min(standingMillis, sample.queueMillis));
+        standingMillis = meanQueue();
         boolean loaded = requests - window.getFirst().requests >= LEAST_REQUESTS;
         double excess = loaded ? standingMillis / target() - 1 : -1;
         if (excess > -0.5) {
@@ -75,15 +84,27 @@ final class StartDelay {
         millis = Math.clamp(millis + growth * step, 0, LONGEST_MILLIS);
     }
 
+    /** By time, since most work arrives during the long turns. */
+    private long meanQueue() {
+        List<Sample> usual = new ArrayList<>(window);
+        usual.sort(Comparator.comparingLong(Sample::queueMillis));
+        long sum = 0;
+        long time = 0;
+        for (Sample sample : usual.subList(0, Math.max(0, usual.size() - OUTLIERS))) {
+            sum += sample.queueMillis * sample.step;
+            time += sample.step;
+        }
+        return sum / Math.max(1, time);
+    }
+
     private double target() {
-        return Math.min(targetMillis + millis / DELAY_PER_QUEUE, MOST_TARGETS * (double) targetMillis);
+        return alone ? Math.min(targetMillis + millis / DELAY_PER_QUEUE, MOST_TARGETS * (double) targetMillis) : targetMillis;
     }
 
     int millis() {
         return millis == 0 ? 0 : (int) Math.clamp(millis + DAMPING * (standingMillis - target()), 0, LONGEST_MILLIS);
     }
 
-    /** The shortest queue of the window. */
     int standingMillis() {
         return (int) standingMillis;
     }

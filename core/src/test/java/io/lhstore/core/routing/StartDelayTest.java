@@ -9,6 +9,7 @@ class StartDelayTest {
 
     private final StartDelay delay = new StartDelay(TARGET);
     private long now;
+    private boolean alone;
 
     @Test
     void aPauseAndTheLongTurnAfterItAskForNothing() {
@@ -22,17 +23,26 @@ class StartDelayTest {
     void theDelayGrowsInProportionToTheQueue() {
         turns(10, TARGET, 50);
         assertThat(delay.millis()).isZero();
-        // From here on, the delay is so long that the target is three times its own.
-        turns(100, 6 * TARGET, 50);
+        turns(10, 2 * TARGET, 50);
         int before = delay.millis();
-        turns(100, 6 * TARGET, 50);
-        assertThat(delay.millis() - before).isEqualTo(100 * (6 * TARGET + 10) / 2);
+        turns(100, 2 * TARGET, 50);
+        assertThat(delay.millis() - before).isEqualTo(100 * (2 * TARGET + 10) / 2);
     }
 
     @Test
     void aModerateQueueThatNoDelayShortensDoesNotWindItUp() {
+        alone = true;
         turns(2000, 5 * TARGET / 2, 50);
         assertThat(delay.millis()).isBetween(500, 1500);
+    }
+
+    @Test
+    void shortTurnsAmongLongOnesDoNotHideAQueue() {
+        for (int i = 0; i < 20; i++) {
+            turns(3, 2 * TARGET, 50);
+            turns(1, 0, 50);
+        }
+        assertThat(delay.millis()).isGreaterThan(500);
     }
 
     @Test
@@ -44,7 +54,7 @@ class StartDelayTest {
 
     @Test
     void tenSecondsOfDelayAreForgottenWithinFive() {
-        turns(25, 390, 50);
+        turns(50, 190, 50);
         assertThat(delay.millis()).isGreaterThan(9000);
         turns(500, 0, 50);
         assertThat(delay.millis()).isZero();
@@ -56,7 +66,7 @@ class StartDelayTest {
                 delay.countRequest();
             }
             now += 10 + lateMillis;
-            delay.sample(now, lateMillis);
+            delay.sample(now, lateMillis, alone);
         }
     }
 }
