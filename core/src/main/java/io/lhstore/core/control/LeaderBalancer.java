@@ -56,7 +56,7 @@ final class LeaderBalancer {
         this.tolerance = tolerance;
     }
 
-    /** Takes all leaders off the slow nodes, and most off the overloaded ones, at once. */
+    /** Takes all leaders off the slow nodes, and as many off the overloaded ones as others have room for, at once. */
     void evacuate(List<NodeLoad> hosts) {
         for (NodeLoad giver : hosts) {
             double kept =
@@ -67,12 +67,16 @@ final class LeaderBalancer {
             for (Placement placement : placer.sample(giver, EVACUATION_SAMPLE)) {
                 if (giver.leaderShare > kept && placement.getReplicas(0) == giver.id && plan.settled(placement)) {
                     plan.hosts(placement).stream()
-                            .filter(host -> host.fit() && (giver.isSlow() || !host.overloaded))
+                            .filter(host -> host.fit() && (giver.isSlow() || hasRoom(host, placement)))
                             .min(LEAST_LOADED_FIRST)
                             .ifPresent(taker -> order(giver, new HandOver(placement, taker)));
                 }
             }
         }
+    }
+
+    private static boolean hasRoom(NodeLoad taker, Placement placement) {
+        return !taker.overloaded && taker.headroom.hasRoomFor(Plan.share(placement));
     }
 
     void order(List<NodeLoad> live) {
