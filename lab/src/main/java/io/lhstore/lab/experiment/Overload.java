@@ -6,6 +6,7 @@ import io.lhstore.bench.workload.Clients;
 import io.lhstore.bench.workload.Crawl;
 import io.lhstore.bench.workload.Dataset;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -35,6 +36,11 @@ public final class Overload extends Experiment {
         Measurement flood = lab.runner(crawl)
                 .run(Plan.open(2 * peak, 0, seconds, lab.random().nextLong()));
         long backlogGone = System.nanoTime();
+        lab.score.note("of the peak, every 5 s: "
+                + IntStream.range(0, seconds / SHORT_SECONDS)
+                        .mapToObj(i -> flood.slice(i * SHORT_SECONDS, (i + 1) * SHORT_SECONDS))
+                        .map(part -> Math.round(100 * part.perSecond() / peak) + "%")
+                        .toList());
         lab.score.atLeast("commits at twice the peak, % of the peak", 100 * flood.perSecond() / peak, 90);
         lab.score.report("failed transactions", (double) flood.total().failed());
         lab.score.report("arrivals that the generator dropped from its full backlog", (double)
