@@ -29,7 +29,7 @@ the [manual](../README.md#manual) describes the product.
 
 - [Control: edit a table, and let each group carry out its own entry](control.md)
 - [The balancer: a ring for peers, and moves that must lower a sum of squares](balancer.md)
-- [Leaders by headroom](headroom.md)
+- [Leaders by headroom](headroom.md). Partly superseded by falling-behind.md.
 - [Moves that settle](moves-that-settle.md)
 - [Slow and flapping nodes](slow-nodes.md). Partly superseded by headroom.md.
 - [The two-forward fence](two-forward-fence.md)
@@ -64,7 +64,9 @@ the [manual](../README.md#manual) describes the product.
 ## Speed and size
 
 - [A quarter of the user, and the whole](full-size.md)
-- [Admission: a queue that the node keeps at its clients](admission.md)
+- [Falling behind: what the run on 600 machines met](falling-behind.md)
+- [What each regulator gains by itself](regulators.md)
+- [Admission: a queue that the node keeps at its clients](admission.md). Partly superseded by falling-behind.md.
 - [One flush policy, and frames that nobody waits for](flush-policy.md)
 - [Serving 2,000 separate clients](crowd.md). Partly superseded by admission.md and flush-policy.md.
 - [Holding large answers back](answer-flow.md)

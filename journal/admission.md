@@ -84,7 +84,7 @@ The two columns ran side by side on separate cores of one machine.
 | The stores' rate afterwards, of new ones' | 110, 101, 103% | 84, 86, 98% | |
 
 The runs with the delay off did not finish in the time that we gave them, so there is no control. With 2,000 stores the nodes also refused 90,000 to 560,000
-requests, so much work got past the delay. We have not traced it. There are two suspects. The queue in the socket threads is not measured. And the hottest
+requests, so much work got past the delay. [The cause was found later](falling-behind.md#overload-on-one-machine-the-queue-was-in-the-client), in the client. We had two suspects. The queue in the socket threads is not measured. And the hottest
 scores take 30 commits a second and more, which a row can't do at a loaded cluster's latency: their transactions pile up waiting for turns, as reruns that no delay holds, and
 ask again every second until their deadline. That would also explain the failures with two stores.
 
@@ -113,5 +113,5 @@ ask again every second until their deadline. That would also explain the failure
 
 ## Limits
 
-A node does not see a queue in its socket threads, in its network, or at its followers. Clients of 0.2.0 ignore the delay, and keep their window.
+A node does not see a queue in its network, or at its followers. Clients of 0.2.0 ignore the delay, and keep their window.
 A node that is late for another reason than load holds transactions back to no purpose, until it is set aside or has under 100 requests a second.

@@ -61,7 +61,7 @@ The loaded round trip from six generators had medians of 6 to 34 ms, so twelve o
 - The kill and the destruction each show as a few seconds of raised p50, to 350 and 530 ms at most.
 - 28 requests were refused for a third forward, all before any node was given a fault. We did not trace them. Overloaded nodes were losing leaders by election then, which no fence covers.
 
-What went wrong, as far as the counters show:
+What went wrong, as far as the counters show ([falling-behind.md](falling-behind.md) traces each in the simulator):
 
 1. **The wake took two and a half minutes to drain.** Cold generators opened 1.3 million connections through a tunnel that delays first packets by seconds, and the nodes were at their CPU limit
    even without that. Twelve million requests were forwarded. The simulator models neither connections nor cold code.

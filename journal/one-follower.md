@@ -17,6 +17,8 @@ entries of the period before last, and the period moves between 0.5 and 10 ms un
 was late is not relied on until it acknowledges something, so a stalled disk delays only the first entries that meet it.
 Marking it for a fixed 50 ms was dropped on paper: a busy node would have had all its peers marked most of the time.
 
+The period has since been fixed at 10 ms: [its adapting gained little](regulators.md).
+
 ## Figures
 
 `bin/simulate scale --nodes 80`, the same code with and without it:

@@ -41,7 +41,10 @@ public final class Admission {
         long late = Math.max(0, monotonicMillis - tickedAt - tickMillis);
         tickedAt = monotonicMillis;
         long elsewhere = Math.max(context.disk.readQueueMillis(), context.surroundings.socketQueueMillis());
-        startDelay.sample(tickedAt, Math.max(late, elsewhere), startDelay.millis() == 0 || !context.peers.manyAskForDelay(context.now()));
+        startDelay.sample(
+                tickedAt,
+                Math.max(late, elsewhere),
+                startDelay.millis() == 0 || !context.peers.manyAskForDelay(context.now()));
         if (startDelay.millis() > 0) {
             context.count(Counter.START_DELAY_TICKS);
         }

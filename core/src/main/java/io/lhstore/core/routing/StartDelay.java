@@ -98,7 +98,9 @@ final class StartDelay {
     }
 
     private double target() {
-        return alone ? Math.min(targetMillis + millis / DELAY_PER_QUEUE, MOST_TARGETS * (double) targetMillis) : targetMillis;
+        return alone
+                ? Math.min(targetMillis + millis / DELAY_PER_QUEUE, MOST_TARGETS * (double) targetMillis)
+                : targetMillis;
     }
 
     int millis() {
