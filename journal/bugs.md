@@ -160,3 +160,10 @@ and a frame shows life only as far as that has advanced. A challenge and its ans
 Seed 127648 had 392 buckets and room for 2 bytes of log tails, and had not settled after six minutes. Each replica's spill was a task of its own in the rows' lane, where a
 snapshot also opens its view, so moves went overdue and began again. We first took it for an oscillating balancer. With one task for all that has gathered, the same seed settles in
 under two minutes. A real node meets this when a peer that shares hundreds of its buckets is away for long.
+
+## A hand-over that was given up too late
+
+In seed 148140, with no fault, a successor caught up just before the hand-over's patience ran out. The leader told it to take over, gave up 6 ms later, and logged a lease.
+The successor's new term deposed the leader, but its log was now too short to win, so the group waited for a timeout. The patience now begins again when the order is sent.
+
+Seed 148185 was the simulator's fault. One of its long runs left 2,500 notifications, which its workers were clearing at a steady 20 a second when two minutes were up. Long runs now get longer.
