@@ -26,7 +26,7 @@ import picocli.CommandLine.Option;
             "The lines are export's, and a deleted key has \"deleted\":true in place of a value."
         },
         footer = {
-            "  lhstore changes --from 5m",
+            "  lhstore changes --from 30s",
             "  lhstore changes --from $monday --to $tuesday --part 3/8",
             "  lhstore changes --from 0 --follow --column-prefix score"
         })
@@ -94,6 +94,7 @@ final class ChangesCommand implements Callable<Integer> {
     private void printOnce(Store store, long since, Scan scan, JsonLinesWriter out) throws IOException {
         try (Snapshot later = to == null ? store.snapshot() : store.snapshotAt(to.timestamp(store))) {
             print(later, since, scan, out);
+            out.flush();
             System.err.printf("%,d changed, complete up to timestamp %d%n", printed, later.timestamp());
             which.reportGaps();
         }

@@ -26,7 +26,9 @@ interface Moment {
                     long timestamp = Long.parseLong(text);
                     return _ -> timestamp;
                 }
-                return text.contains(":") ? at(OffsetDateTime.parse(text).toInstant()) : ago(text);
+                return text.matches(".*[smhd]")
+                        ? ago(text)
+                        : at(OffsetDateTime.parse(text).toInstant());
             } catch (NumberFormatException | DateTimeParseException | TypeConversionException e) {
                 throw new TypeConversionException("'" + text + "' is not " + FORMS);
             }

@@ -33,6 +33,10 @@ public final class JsonLinesWriter implements Closeable {
         json.writeStartObject();
         json.writeStringField("complete", Long.toString(timestamp));
         end();
+        flush();
+    }
+
+    public void flush() throws IOException {
         json.flush();
     }
 

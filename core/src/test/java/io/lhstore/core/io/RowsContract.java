@@ -317,7 +317,7 @@ public abstract class RowsContract {
     }
 
     @Test
-    void changesHaveTheDeletionsThatAreKeptAndNoOldValue() {
+    void changesHaveTheDeletionsThatAreKeptAlsoForAnExport() {
         ByteString value = ByteString.copyFromUtf8("v");
         Version gone = new Version(key("gone", ""), 29, 30, null);
         Version fresh = new Version(key("fresh", ""), 39, 40, value);
@@ -334,6 +334,7 @@ public abstract class RowsContract {
         assertThat(changes(rows, Range.ALL, 20, 60, 1)).containsExactlyInAnyOrder(gone, fresh);
         assertThat(changes(rows, Range.ALL, 40, 60, 1)).containsExactly(fresh);
         assertThat(changes(rows, Range.ALL, 41, 70, 1)).isEmpty();
+        assertThat(drain(rows.export(Range.ALL))).contains(gone);
     }
 
     /** All their pages. */
