@@ -93,7 +93,7 @@ One seed in ten now has a `Disaster` under load and all other faults. `LossCheck
   refilled by the recovery. Trust now covers the groups that an emptied disk has got back.
 
 Those seeds at first had no observers and no restore, and opened a bucket with no survivor empty. Now they refill it under load, and may lose a majority in the middle of a restore.
-The first 1,150 such runs found three more things.
+The first 2,500 such runs found these.
 
 - **A restored notification ran twice.** A page of a restore was sent again after its notices had been spilled, so they were new again. A set of the spilled notices would
   cost memory for each, and ranges of keys don't work, since notices come in no order. A page now has a hash of its notices, which each bucket takes once.
@@ -101,6 +101,8 @@ The first 1,150 such runs found three more things.
   for that voter. Listing the child as lost was not enough: it still had a leader, since the voter's refusals count as answers. And once the parent was rebuilt, it could have committed an old
   transaction before its own turn came. So it is rebuilt during the sealing. That is safe, since its lost disks are a minority and its survivor lacks no lock.
 - **Definitions of observers were lost with the control group**, when only given-up nodes had heard of them. Nothing can bring those back, but the report had said "no data".
+- **"No group has lost a majority"**, said `recover`, since a leader whose clock stood still had not missed its followers. Only nodes that were down had counted against its claim, and not emptied ones.
+- **An oracle resumed in the year 2200.** That came from the first fix above, which logged the hash in a command's `start`. A recovery takes that field for a timestamp, whatever the command.
 
 An independent reading found six more, which no seed had reached. `RecoveryRacesTest` has them. The worst was a deposed leader that searched
 its stale rows for proof, and so tore a transaction.

@@ -72,5 +72,8 @@ All of this has been fixed since. [The recovery's entry](../../recovery-plan.md)
 - With three of five nodes frozen and named as lost, `recover --accept-loss --backup` once gave up with "no answer" from one of them. The backup is checked before the recovery,
   when no control group marks nodes as down, and a file was given to a frozen node five times in a row. Eighteen checks of one file beside three frozen nodes took 1 to 26 s, in steps of 5.
   After a silence, only nodes that answer get work now.
+- A script that refills from a partial backup once found keys missing. The product was right, and had named the range that was left out. The script pauses two nodes for the backup, and
+  then loses a bucket that has at most one of them. After a pause of over 30 s, repair may move the very bucket that was left out off one of the two, and the script chooses it. With
+  pauses of 36 to 51 s, that happened in 3 runs of 7.
 - A refill could not tell whose backup of format 1 it was given. It now refuses one, unless the cluster was restored from it.
 - The table kept only the last recovery's report.
