@@ -64,6 +64,10 @@ public enum Counter {
     /** Runs that were stopped at their lock because another had done the work. */
     OBSERVER_RUNS_REFUSED,
     NOTIFICATIONS_SPILLED,
+    /** Keys that this node's sweeps have deleted, put back or notified of. */
+    SWEPT_KEYS,
+    /** Their transactions that met a conflict or got no answer. */
+    SWEEP_RETRIES,
     LOG_SYNCS,
     LOG_BYTES,
     CHECKPOINTS,

@@ -7,6 +7,7 @@ import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Period;
 import io.lhstore.core.runtime.TimeShare;
+import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.txn.BucketServices;
 import io.lhstore.protocol.Keys;
@@ -224,6 +225,7 @@ final class Pass {
             cursor = resume == null ? ByteString.EMPTY : resume;
             keys += more;
             report.setKeys(report.getKeys() + more);
+            context.counters.add(Counter.SWEPT_KEYS, plan.getTask().getDryRun() ? 0 : more);
             mostKeys = Math.min(2 * mostKeys, MOST_KEYS);
             stepping = false;
             step();
@@ -232,6 +234,7 @@ final class Pass {
         /** A smaller transaction meets fewer conflicts, and fits where locks are short of memory. */
         @Override
         public void failed() {
+            context.count(Counter.SWEEP_RETRIES);
             mostKeys = Math.max(1, mostKeys() / 2);
             // It may have waited long for a lock, and the other buckets get as much time.
             restsUntil = context.now() + Math.max(1, context.now() - steppedAt);
