@@ -11,6 +11,7 @@ the [manual](../README.md#manual) describes the product.
 - [What grows while calls wait](bounded-waits.md)
 - [The safe point, as the control group sees it](safe-point.md). Partly superseded by clean-up-beside-a-lost-bucket.md.
 - [Clean-up beside a bucket that has no quorum](clean-up-beside-a-lost-bucket.md)
+- [Changes between two snapshots: an index of rows, and holds that keep only deletions](changes.md)
 - [Observers: where notifications live, and how work finds a worker](observers.md)
 
 ## Replication

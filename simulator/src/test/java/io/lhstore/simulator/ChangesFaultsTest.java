@@ -119,6 +119,27 @@ class ChangesFaultsTest extends Script {
     }
 
     @Test
+    void aRecoveryThatLosesAWriteMakesEarlierOnesTooOld() {
+        controlNodes = 3;
+        retentionMillis = 600_000;
+        start(5, 1);
+        Host survivor = followers(0).getFirst();
+        List<Host> lost = List.of(leader(0), followers(0).getLast());
+        Runnable repair = isolate(survivor.port());
+        long start = timestamp();
+        send(prewrite("k/", start, "k/", "lost"));
+        send(commit("k/", start, timestamp()));
+        long since = timestamp();
+        lost.forEach(Host::destroy);
+        repair.run();
+
+        new Rescuer(cluster).recover(lost.stream().map(this::id).toList());
+
+        assertThat(allChanges(0)).isEmpty();
+        assertThat(send(changes(since, timestamp())).getCode()).isEqualTo(Code.TOO_OLD);
+    }
+
+    @Test
     void aFollowerMakesIdleBucketsTakeNoLease() {
         start(3, 4);
         long since = timestamp();
