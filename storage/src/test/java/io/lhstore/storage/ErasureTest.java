@@ -180,6 +180,18 @@ class ErasureTest {
     }
 
     @Test
+    void aNodeThatNeverRunsForTheTimeBetweenTwoStepsErasesToo() throws Exception {
+        Version dead = write(key("row", ""), noise(LARGE));
+        write(key("row", ""), null);
+        releaseAll();
+        for (int run = 0; run < 8; run++) {
+            restart();
+            pass(3 * HOUR);
+        }
+        assertGone(dead.value());
+    }
+
+    @Test
     void aSnapshotKeepsOnlyWhatItCanRead() throws Exception {
         Version older = write(key("row", ""), noise(LARGE));
         Version seen = write(key("row", ""), noise(LARGE));

@@ -71,7 +71,9 @@ public final class Eraser {
 
     /** Does a bounded amount of work if the disk has room, and none otherwise. */
     public void erase(long floor, long now, long withinMillis, boolean hasRoom) throws RocksDBException {
-        sectors.notAfter(now);
+        if (sectors.notAfter(now)) {
+            writer.save(State.ERASED, sectors.save());
+        }
         long roundMillis = withinMillis - withinMillis / 4;
         long age = now - sectors.oldestMillis();
         if (hasRoom && step == null) {

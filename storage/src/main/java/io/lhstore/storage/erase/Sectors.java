@@ -38,11 +38,16 @@ final class Sectors {
         return out.array();
     }
 
-    /** A sector's time begins now if it has none yet, or if the clock was set back to before it. */
-    void notAfter(long now) {
+    /** A sector's time begins now if it has none yet, or if the clock was set back to before it. Returns whether any does. */
+    boolean notAfter(long now) {
+        boolean changed = false;
         for (int i = 0; i < COUNT; i++) {
-            millis[i] = millis[i] == 0 ? now : Math.min(millis[i], now);
+            if (millis[i] == 0 || millis[i] > now) {
+                millis[i] = now;
+                changed = true;
+            }
         }
+        return changed;
     }
 
     long oldestMillis() {
