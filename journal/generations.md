@@ -27,7 +27,8 @@ only for two seconds after a stranger was heard, and with joins.
   under ids that the new side gives to others.
 - **The old side must make the contact.** The survivors could call the given-up addresses, but for ever, and those get reused. To the
   old side the survivors are down, so each node draws four members every 200 ms and greets one that is. A side that misses most
-  members greets every time, and one dead node of 600 is greeted about 20 times a second in all.
+  members greets every time, and one dead node of 600 is greeted about 20 times a second in all. A draining member is greeted too, since the table never
+  calls it down: in seed 147883 the only survivor was one, and the old side never stopped.
 - **A given-up node of 0.2.0** can't read a lineage. It is sent a frame of its own generation with feature level 3, and stops as too old.
 - **A client's open work ends with the generation.** We first meant to leave this to the nodes' fence on timestamps. But the old
   oracle goes on counting, so its timestamps pass any fence, and only the client knows where it got one. It voids the starts that are

@@ -102,6 +102,31 @@ class GenerationFaultsTest extends Script {
     }
 
     @Test
+    void soTheyDoIfTheyTakeTheOnlySurvivorToBeDraining() {
+        start(4, 1);
+        Host survivor = cluster.host(4);
+        drain(survivor);
+        seconds(20);
+        List<Host> givenUp = cluster.hosts().subList(0, 3);
+        Runnable heal = part(givenUp);
+        begin(survivor, 77, givenUp);
+        seconds(10);
+        // It speaks only when it is spoken to, as it would once it has removed them.
+        boolean[] greeted = {false};
+        cluster.wires.tap((from, to, frame) -> {
+            greeted[0] |=
+                    to.equals(survivor.port()) && frame.getPeerList().stream().anyMatch(peer -> peer.hasJoin());
+            return from.equals(survivor.port()) && !greeted[0]
+                    ? frame.toBuilder().clear().build()
+                    : frame;
+        });
+
+        heal.run();
+        seconds(2);
+        assertThat(givenUp).noneMatch(Host::isUp);
+    }
+
+    @Test
     void aNodeThatTheOldSideAdmittedStopsToo() {
         controlNodes = 3;
         start(6, 1);

@@ -172,7 +172,7 @@ final class Succession {
 
     /**
      * Nodes that were given up may be a quorum by themselves, with no need of anybody. To them the survivors are down,
-     * so every node keeps greeting members that are.
+     * so every node keeps greeting members that are, or may be.
      */
     void tick() {
         if (!greeting.isDue()) {
@@ -181,7 +181,7 @@ final class Succession {
         for (int draw = 0; draw < DRAWS; draw++) {
             Member member = context.layout.member(
                     1 + context.random.nextInt(context.layout.members().size()));
-            if (member != null && member.getState() == Member.State.DOWN && member.getId() != context.self()) {
+            if (member != null && mayBeSilent(member) && member.getId() != context.self()) {
                 membership.greet(member.getAddress());
                 break;
             }
@@ -189,6 +189,11 @@ final class Succession {
         if (context.now() - rivalHeardAt > RIVAL_MILLIS) {
             rivals.clear();
         }
+    }
+
+    /** The table never calls a draining member down. */
+    private static boolean mayBeSilent(Member member) {
+        return member.getState() == Member.State.DOWN || member.getState() == Member.State.DRAINING;
     }
 
     List<String> warnings() {
