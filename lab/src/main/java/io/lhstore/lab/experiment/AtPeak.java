@@ -19,15 +19,17 @@ abstract class AtPeak extends Experiment {
     /** Before the data is loaded. */
     void prepare(Lab lab) {}
 
+    /** Before the peak is searched for. */
+    void awaitPrepared(Lab lab) {}
+
     abstract void disturb(Lab lab, Crawl crawl, double peak);
 
     @Override
     final void conduct(Lab lab) {
         prepare(lab);
         Crawl crawl = lab.loadedCrawl(Dataset.crawl(pages));
-        if (knownPeak != null) {
-            lab.warmUp(crawl);
-        }
+        lab.warmUp(crawl);
+        awaitPrepared(lab);
         disturb(lab, crawl, knownPeak == null ? lab.findPeak(crawl) : knownPeak);
         lab.score.include(crawl.audit(true));
     }

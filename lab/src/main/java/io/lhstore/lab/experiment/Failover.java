@@ -73,11 +73,15 @@ public final class Failover extends AtPeak {
     }
 
     @Override
-    void disturb(Lab lab, Crawl crawl, double peak) {
+    void awaitPrepared(Lab lab) {
         lab.await(
                 "the dead node's buckets are rebuilt",
                 PATIENCE,
                 status -> status.nodes().stream().allMatch(node -> node.up() || node.replicas() == 0));
+    }
+
+    @Override
+    void disturb(Lab lab, Crawl crawl, double peak) {
         var trial = new Trial(lab, lab.startLoad(crawl, SHARE_OF_PEAK * peak));
         Lab.sleep(QUIET_SECONDS);
         faults.forEach(trial::suffer);
