@@ -58,4 +58,9 @@ public interface RaftHost {
 
     /** False while the node should leave leading to others, as when its disk hangs. */
     boolean fitToLead();
+
+    /** Whether that node's process has only just started. */
+    default boolean isCold(int node) {
+        return false;
+    }
 }

@@ -11,6 +11,9 @@ final class Replication {
     /** Appends of full size that may be unacknowledged by one replica, or by all of a node's that lag. */
     static final int WINDOW = 8;
 
+    /** The same for a new process that no commit waits for. It reads slowly, and all else queues behind these. */
+    private static final int COLD_WINDOW = 2;
+
     /** Entries are held back from a follower only up to this size, beyond which a frame's own cost is nothing. */
     private static final int MOST_HELD_BYTES = 64 << 10;
 
@@ -114,10 +117,12 @@ final class Replication {
         long window = (long) WINDOW * raft.tuning().appendBytes();
         boolean paced = false;
         if (lagging) {
-            window = Math.ceilDiv(window, groupsLaggingWith(follower));
             // Otherwise the commits wait for this replica.
             paced = members.healthyVoters().count()
                     >= Quorum.majority(members.voters().size());
+            window = Math.ceilDiv(
+                    paced && host.isCold(follower.node) ? window * COLD_WINDOW / WINDOW : window,
+                    groupsLaggingWith(follower));
         }
         follower.probing |= follower.sent < log.oldest();
         while (!follower.probing

@@ -21,6 +21,8 @@ final class Beats {
     /** In election times: how long a partner must have beaten on time before its silence is taken for the worst. */
     private static final int PUNCTUAL_FOR = 10;
 
+    private static final long COLD_MILLIS = 5000;
+
     private static final class Partner {
         long sharedAt = NEVER;
         long heardAt = NEVER;
@@ -28,6 +30,7 @@ final class Beats {
         long lateAt;
 
         long boot;
+        long restartedAt = NEVER;
         long wallMillis;
         boolean beating;
         boolean givenUp;
@@ -68,6 +71,7 @@ final class Beats {
         long boot = heard.getBoot();
         Partner partner = partner(node);
         if (partner.boot != boot && partner.heardAt != NEVER) {
+            partner.restartedAt = context.now();
             lost.accept(node);
         }
         if (!partner.beating || partner.boot != boot) {
@@ -86,6 +90,11 @@ final class Beats {
     long heardAt(int node) {
         Partner partner = partners.get(node);
         return partner == null ? NEVER : partner.heardAt;
+    }
+
+    boolean hasJustRestarted(int node) {
+        Partner partner = partners.get(node);
+        return partner != null && context.now() - partner.restartedAt < COLD_MILLIS;
     }
 
     boolean isBeating(int node) {

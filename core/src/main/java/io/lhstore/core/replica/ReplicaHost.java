@@ -68,6 +68,11 @@ record ReplicaHost(Replica replica, Context context, Replicas replicas) implemen
     }
 
     @Override
+    public boolean isCold(int node) {
+        return replicas.beats.hasJustRestarted(node);
+    }
+
+    @Override
     public int chooseHeir(List<Integer> followers) {
         List<Integer> ready = followers.stream()
                 .filter(node -> !context.peers.isStrained(node, context.now()))
