@@ -167,3 +167,4 @@ In seed 148140, with no fault, a successor caught up just before the hand-over's
 The successor's new term deposed the leader, but its log was now too short to win, so the group waited for a timeout. The patience now begins again when the order is sent.
 
 Seed 148185 was the simulator's fault. One of its long runs left 2,500 notifications, which its workers were clearing at a steady 20 a second when two minutes were up. Long runs now get longer.
+So was seed 168405, another long one: its only bucket had 840 KB of history, which took 27 s to copy in parts of 355 bytes, and the repair and a drain needed three copies in a minute.

@@ -264,9 +264,10 @@ public final class Simulation {
     }
 
     private void awaitRest() {
-        // The file may still be growing.
+        // A long run leaves more history to copy, and the file may still be growing.
+        long patience = Math.max(PATIENCE, 2 * scenario.duration());
         world.await(
-                () -> PATIENCE + Math.max(0, cluster.layout.buckets() - SMALL_FILE) * PATIENCE_PER_BUCKET,
+                () -> patience + Math.max(0, cluster.layout.buckets() - SMALL_FILE) * PATIENCE_PER_BUCKET,
                 () -> new Health(cluster).unrest());
     }
 }
