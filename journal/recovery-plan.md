@@ -102,6 +102,8 @@ The first 2,500 such runs found these.
   transaction before its own turn came. So it is rebuilt during the sealing. That is safe, since its lost disks are a minority and its survivor lacks no lock.
 - **Definitions of observers were lost with the control group**, when only given-up nodes had heard of them. Nothing can bring those back, but the report had said "no data".
 - **"No group has lost a majority"**, said `recover`, since a leader whose clock stood still had not missed its followers. Only nodes that were down had counted against its claim, and not emptied ones.
+- **Locks that stayed for ever** (seed 165151). A writer locked a key in a sound bucket while its primary's bucket awaited its data, and died. The refill put that bucket's horizon above
+  its start, so the primary only ever said "too old". But such a bucket took no lock since it was rebuilt, so it can rule the commit out, and now does.
 - **An oracle resumed in the year 2200.** That came from the first fix above, which logged the hash in a command's `start`. A recovery takes that field for a timestamp, whatever the command.
 
 An independent reading found six more, which no seed had reached. `RecoveryRacesTest` has them. The worst was a deposed leader that searched

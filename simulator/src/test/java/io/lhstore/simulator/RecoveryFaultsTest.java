@@ -805,6 +805,23 @@ class RecoveryFaultsTest extends Script {
                 .containsExactly("new");
     }
 
+    @Test
+    void aLockWhosePrimaryAwaitedItsDataIsRolledBackAfterTheOpening() {
+        replicas = 1;
+        start(3, 2);
+        String primary = keyIn(0, 2, "p");
+        String other = keyIn(1, 2, "other");
+        restartEmpty(leader(0));
+        Rescuer rescuer = recover();
+        Hold<Request> checks = hold(Request.class, Request::hasCheck);
+        send(prewrite(other, timestamp(), primary, "v"));
+        rescuer.openEmpty();
+
+        checks.stopCatching();
+        eventually("the lock is gone", () -> locks() == 0);
+        assertThat(peek(other)).isEmpty();
+    }
+
     private BucketBacklog backlog() {
         return await(on(someone, () -> Backlogs.of(someone.engine, 0, 0)));
     }

@@ -111,11 +111,13 @@ final class Cells {
         return Math.max(context.safePoint(), bucket.availability().horizon());
     }
 
-    /** Whether a transaction that still holds a lock somewhere, and has no trace here, never commits. */
+    /** Whether one that started below {@link #oldest}, still holds a lock somewhere and has no trace here, never commits. */
     boolean rulesOut(long start) {
-        return context.layout.excused().concerns(start)
-                && start < bucket.fence()
-                && start >= Math.max(bucket.doubt(), bucket.availability().horizon());
+        // A bucket that awaited its data took no lock between its rebuilding and its horizon.
+        long remembersFrom =
+                bucket.doubt() != 0 ? bucket.doubt() : bucket.availability().horizon();
+        boolean marked = context.layout.excused().concerns(start) && start < bucket.fence();
+        return start >= remembersFrom && (start >= context.safePoint() || marked);
     }
 
     long doubt() {
