@@ -46,6 +46,7 @@ the [manual](../README.md#manual) describes the product.
 - [Generations of the cluster, and starts of a node](generations.md)
 - [A restore that the cluster owns](restore-job.md)
 - [Sweeps: one job for deletion, rewind, expiry and backfill](sweeps.md)
+- [What bounds a restore's speed](restore-speed.md)
 - [Incremental backups](incremental-backup.md)
 - [A backup that is called whole is whole](backup-wholeness.md)
 - [Scans in parts, holds, backup and restore](backup.md). Its restore is superseded by restore-job.md.

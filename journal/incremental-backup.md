@@ -48,3 +48,18 @@ The nodes must keep the records of deletions from the first backup on, before an
 Hourly full backups would take 192 of the cluster's 100 holds, so 32 chains are kept. The hold is taken before the backup is sealed, and the parent's is
 released after that, so no crash leaves a finished link without one. The price of the default is that a user who takes only full backups keeps 8 days of
 such records, unless they give `--chain-for 0`.
+
+## Measured
+
+Four nodes of 8 GiB with one replica, on one quiet machine of 32 cores, to a folder. The data is `crawl`'s: 27 million keys and 9,614 MiB, in the page cache. Before each
+incremental backup, `crawl` changed 1.1% of the keys.
+
+| whole command, in seconds | first | second | third |
+|---|--:|--:|--:|
+| Full | 25.9 | 10.6 | 10.4 |
+| Incremental | 1.94 | 1.63 | 1.54 |
+| Share | 7% | 15% | 15% |
+
+The target was a tenth, and the warm runs miss it. `hold list` took 1.17 s there, so a command that does nothing misses it too: the JVM's start and the connection are most of
+the time. Less that, an incremental backup took 0.4 to 0.8 s. On a busy machine, from a client that was running already, one of an empty cluster took 0.5 to 1.2 s, of which each
+order for a hold was 5 to 110 ms. Sending those orders together might save a tenth of a second, and was not tried.

@@ -82,7 +82,7 @@ Three smaller things were found. None has been timed on separate machines.
 - Keys that share a commit timestamp each met the row writer's bound for repeated versions, and so paid a lookup after all. A version at the bound can hide
   no later one, and is now written without. The runs above have this.
 - The balancer moved 11 to 19 replicas during the runs, on sizes that showed only which files had come first. It now waits for the end.
-- A page is decoded into an object for each key, and encoded again, four times on its way to the log. That is still so. It is about 5% of the samples.
+- A page is decoded into an object for each key, and encoded again, four times on its way to the log. It was about 5% of the samples, but [ending it gained nothing](restore-speed.md#tried).
 
 ## Loading only verified bytes
 
@@ -94,6 +94,6 @@ that the backup does not have, if its first reader died before the end.
 | A checksum for each page in the file | It would cost no reading, but formats 1 and 2 have none. |
 | Verify a copy in memory or on the disk, and load that | A file has no bound on its size. |
 | Start over whenever a reader dies | One dead node would cost the whole restore. |
-| The loader reads the file twice | Chosen. The first pass checks the SHA-256 and notes a CRC-32C for each MiB. The second parses a MiB only once it has that CRC. |
+| The loader reads the file twice | Chosen. The first pass checks the SHA-256 and notes a CRC-32C for each 128 KiB. The second parses those only once it has that CRC. |
 
-A restore thus reads each file three times, and not twice. The times above are from before this, and its cost has not been measured.
+A restore thus reads each file three times, and not twice. The times above are from before this. [restore-speed.md](restore-speed.md) has its cost.
