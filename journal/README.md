@@ -22,7 +22,8 @@ the [manual](../README.md#manual) describes the product.
 - [Emptied disks must not outvote a history](lost-majorities.md)
 - [Urgent entries go to one follower](one-follower.md)
 - [Groups that rest](resting-groups.md)
-- [Stopping, dying and coming back](hand-over.md)
+- [Stopping, dying and coming back](hand-over.md). Partly superseded by cold-and-silent.md.
+- [Cold processes and silent ones](cold-and-silent.md)
 - [Failover, and a node's return](failover.md)
 - [Tails on disk: temporary files, and not the shared log](tails-on-disk.md)
 
