@@ -141,7 +141,6 @@ public final class Eraser {
             if (compacted == null || (compacted.isDone() && !Staging.join(compacted))) {
                 compacted = compactor.erase(isStale ? span.range() : null);
             }
-            compactor.setLate(isLate && !compacted.isDone());
             return scrub == null && parts.isEmpty() && compacted.isDone() && Staging.join(compacted);
         }
 

@@ -46,8 +46,6 @@ public final class Compactor implements AutoCloseable {
     /** Gives the time at which the next round may begin. */
     private CompletableFuture<Long> round = CompletableFuture.completedFuture(System.nanoTime());
 
-    private boolean isLate;
-
     public Compactor(Database database, Runnable drain, DeadRanges dead) {
         this.database = database;
         this.drain = drain;
@@ -62,7 +60,6 @@ public final class Compactor implements AutoCloseable {
                 round = CompletableFuture.supplyAsync(() -> compact(due, floor), thread);
             }
         }
-        database.setReclaiming(isLate || !round.isDone());
     }
 
     /** Compacts the range, if any, and the state, and begins a new manifest. Gives false if that was put off. */
@@ -72,11 +69,6 @@ public final class Compactor implements AutoCloseable {
                         && attempt(() -> database.withNewManifest(
                                 () -> database.rocks.compactRange(database.state, null, null, options))),
                 thread);
-    }
-
-    /** Whether an erasure must hurry. */
-    public void setLate(boolean late) {
-        isLate = late;
     }
 
     private long compact(List<Range> ranges, long floor) {

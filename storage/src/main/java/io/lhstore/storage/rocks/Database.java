@@ -49,7 +49,7 @@ public final class Database {
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(Database.class);
-    private static final long PACE_MILLIS = 200;
+    private static final long REVIEW_MILLIS = 200;
 
     public final RocksDB rocks;
     public final Tuning tuning;
@@ -69,8 +69,8 @@ public final class Database {
     private final WriteOptions unlogged;
     private final BlockSizes blockSizes;
     private final StampedLock guard = new StampedLock();
-    private final ScheduledExecutorService pacer =
-            Executors.newSingleThreadScheduledExecutor(ThreadPriority.ORDINARY.threads("rows-pace"));
+    private final ScheduledExecutorService reviewer =
+            Executors.newSingleThreadScheduledExecutor(ThreadPriority.ORDINARY.threads("rows-room"));
     private final ScheduledExecutorService rescuer =
             Executors.newSingleThreadScheduledExecutor(ThreadPriority.BACKGROUND.threads("rows-piecewise"));
     private final CompactionRoom room;
@@ -80,7 +80,7 @@ public final class Database {
 
     private boolean closed;
 
-    @SuppressWarnings("FutureReturnValueIgnored") // Pacing goes on until the closing, and does not fail.
+    @SuppressWarnings("FutureReturnValueIgnored") // The reviews go on until the closing, and do not fail.
     public Database(Path folder, long memoryBytes, Disk disk, boolean create) throws IOException {
         NativeLibrary.load(folder.resolveSibling("unpacked"));
         this.folder = folder;
@@ -121,11 +121,11 @@ public final class Database {
             run(() -> {
                 whenThereIsRoom(blockSizes::review);
                 whenThereIsRoom(() -> jobSizes.fit(disk.freeBytes()));
-                pace();
+                reviewRoom();
                 whenThereIsRoom(() -> rocks.enableAutoCompaction(families));
             });
-            pacer.scheduleWithFixedDelay(() -> ifOpen(this::pace), PACE_MILLIS, PACE_MILLIS, TimeUnit.MILLISECONDS);
-            rescuer.scheduleWithFixedDelay(this::makeCompactionsFit, PACE_MILLIS, PACE_MILLIS, TimeUnit.MILLISECONDS);
+            reviewer.scheduleWithFixedDelay(() -> ifOpen(this::reviewRoom), REVIEW_MILLIS, REVIEW_MILLIS, TimeUnit.MILLISECONDS);
+            rescuer.scheduleWithFixedDelay(this::makeCompactionsFit, REVIEW_MILLIS, REVIEW_MILLIS, TimeUnit.MILLISECONDS);
         } catch (RuntimeException e) {
             close(() -> {});
             throw e;
@@ -166,23 +166,16 @@ public final class Database {
     }
 
     public void write(WriteBatch batch, int longestKey) throws RocksDBException {
-        tuning.compactionRate.tookIn(batch.getDataSize());
-        pace();
+        reviewRoom();
         if (BlockSizes.isLong(longestKey)) {
             whenThereIsRoom(blockSizes::review);
         }
         whenThereIsRoom(() -> rocks.write(unlogged, batch));
     }
 
-    /** Whether a range is being compacted to give its space back. */
-    public void setReclaiming(boolean reclaiming) {
-        tuning.compactionRate.setReclaiming(reclaiming);
-    }
-
     /** It has a thread of its own, since every other may be waiting for a compaction that this would let go on. */
-    private synchronized void pace() {
+    private void reviewRoom() {
         try {
-            tuning.compactionRate.adjust(pendingBytes(), level0Tables(), disk.freeBytes());
             room.review();
         } catch (RocksDBException | IOException | UncheckedIOException e) {
             LOG.debug("Compactions keep their limits", e);
@@ -282,7 +275,6 @@ public final class Database {
                         .mapToLong(level -> writtenBytes(levels, level))
                         .sum());
         metrics.put("rows_compactions_running", rocks.getLongProperty("rocksdb.num-running-compactions"));
-        metrics.put("rows_compaction_bytes_per_second", tuning.compactionRate.limiter.getBytesPerSecond());
         metrics.put("rows_compaction_pending_bytes", pendingBytes());
         metrics.put("rows_level0_tables", level0Tables());
         metrics.put("rows_table_file_bytes", rocks.getAggregatedLongProperty("rocksdb.total-sst-files-size"));
@@ -302,7 +294,7 @@ public final class Database {
         try {
             if (!closed) {
                 closed = true;
-                pacer.shutdown();
+                reviewer.shutdown();
                 release.run();
                 rocks.cancelAllBackgroundWork(false);
                 rescuer.close();

@@ -62,7 +62,7 @@ public final class Tuning implements AutoCloseable {
     /** So that the default reserve, a sixteenth of a small disk, has room for four flushes. */
     private static final int STAGES_OF_DISK = 64;
 
-    /** With so many, RocksDB stops writes. */
+    /** With so many, RocksDB stops writes. It slows them from half as many on. */
     static final int MOST_LEVEL0_TABLES = 60;
 
     /** RocksDB begins a new manifest once the old one has grown by this much. */
@@ -77,7 +77,6 @@ public final class Tuning implements AutoCloseable {
     final ColumnFamilyOptions versions;
     final ColumnFamilyOptions small;
     final Cache cache;
-    final CompactionRate compactionRate;
     public final int stageBytes;
     public final long newestCacheBytes;
     public final long keyFilterBytes;
@@ -89,7 +88,6 @@ public final class Tuning implements AutoCloseable {
     Tuning(long memoryBytes, long diskBytes, long storedBytes) throws RocksDBException {
         int stage = Math.clamp(memoryBytes / 18, (int) Math.min(memoryBytes / 12, SMALL_STAGE_BYTES), MAX_STAGE_BYTES);
         stageBytes = Math.clamp(diskBytes / STAGES_OF_DISK, MIN_STAGE_BYTES, stage);
-        compactionRate = new CompactionRate(LEVEL0_TABLES + 4);
         long rest = memoryBytes - (long) STAGES_OF_MEMORY * stageBytes;
         long filter = Math.clamp(rest / 32, Math.min(rest / 6, SMALL_KEY_FILTER_BYTES), MAX_KEY_FILTER_BYTES);
         keyFilterBytes = storedBytes < STORED_PER_FILTER_BYTE * filter ? filter : 0;
@@ -122,7 +120,7 @@ public final class Tuning implements AutoCloseable {
                 """.formatted(FLUSHES, COMPACTIONS, MANIFEST_GROWTH_PERCENT, MIN_MANIFEST_BYTES))));
         startThreads();
         files = new SstFileManager(Env.getDefault(), null, DELETED_BYTES_PER_SECOND, 2, DELETED_BYTES_PER_STEP);
-        database.setRateLimiter(compactionRate.limiter).setSstFileManager(files);
+        database.setSstFileManager(files);
         // Format 1 has tables in all of 16 levels. RocksDB merges them down, a few tables at a time.
         versions = family(stageBytes / 2, """
                 comparator=leveldb.BytewiseComparator.u64ts
@@ -160,7 +158,7 @@ public final class Tuning implements AutoCloseable {
                         memtable_max_range_deletions=200
                         level0_slowdown_writes_trigger=%d
                         level0_stop_writes_trigger=%d
-                        """.formatted(memtable, CompactionRate.TOO_MANY_TABLES, MOST_LEVEL0_TABLES) + own)))
+                        """.formatted(memtable, MOST_LEVEL0_TABLES / 2, MOST_LEVEL0_TABLES) + own)))
                 .setTableFormatConfig(new BlockBasedTableConfig()
                         .setFormatVersion(TABLE_FORMAT)
                         .setChecksumType(ChecksumType.kXXH3)
@@ -198,6 +196,5 @@ public final class Tuning implements AutoCloseable {
         for (RocksObject object : new RocksObject[] {database, versions, small, bloom, cache, files}) {
             object.close();
         }
-        compactionRate.close();
     }
 }
