@@ -127,12 +127,24 @@ class ErasureTest {
         return names;
     }
 
-    /** RocksDB deletes old tables in the background. */
+    /** RocksDB deletes old files in the background. Nothing else happens meanwhile, so a secret that stays fails the test. */
     private void assertGone(ByteString secret) throws Exception {
-        while (filesWith(secret).stream().anyMatch(name -> name.endsWith(".trash"))) {
+        while (!filesWith(secret).isEmpty()) {
             Thread.sleep(5);
         }
-        assertThat(filesWith(secret)).isEmpty();
+    }
+
+    @Test
+    void aDeletedKeyLeavesTheManifestToo() throws Exception {
+        ByteString column = noise(SMALL);
+        ByteString key = key("row", "").concat(column);
+        write(key, noise(SMALL));
+        rows.flush();
+        assertThat(filesWith(column)).anyMatch(name -> name.startsWith("MANIFEST"));
+        write(key, null);
+        releaseAll();
+        passADay();
+        assertGone(column);
     }
 
     @Test
@@ -144,14 +156,9 @@ class ErasureTest {
                     .value());
             kept.add(write(key("kept" + row, ""), noise(LARGE)));
         }
-        // The last of all keys, which the manifest therefore has.
-        ByteString column = noise(SMALL);
-        ByteString last = ByteString.fromHex("ffffffffffffffff00").concat(column);
-        write(last, noise(SMALL));
         ByteString lockedValue = noise(SMALL);
         saveCheckpoint(lockedValue);
-        assertThat(filesWith(column)).anyMatch(name -> name.startsWith("MANIFEST"));
-        secrets.addAll(List.of(column, lockedValue));
+        secrets.add(lockedValue);
         releaseAll();
         pass(DAY);
         for (ByteString secret : secrets) {
@@ -162,7 +169,6 @@ class ErasureTest {
             Version version = write(key("row" + row, ""), row % 4 < 2 ? null : noise(SMALL));
             kept.addAll(version.value() == null ? List.of() : List.of(version));
         }
-        write(last, null);
         saveCheckpoint(noise(SMALL));
         releaseAll();
         for (int hour = 0; hour < 24; hour++) {

@@ -1,0 +1,1 @@
+# Storage's regulators, each by itself
