@@ -124,8 +124,10 @@ public final class Database {
                 reviewRoom();
                 whenThereIsRoom(() -> rocks.enableAutoCompaction(families));
             });
-            reviewer.scheduleWithFixedDelay(() -> ifOpen(this::reviewRoom), REVIEW_MILLIS, REVIEW_MILLIS, TimeUnit.MILLISECONDS);
-            rescuer.scheduleWithFixedDelay(this::makeCompactionsFit, REVIEW_MILLIS, REVIEW_MILLIS, TimeUnit.MILLISECONDS);
+            reviewer.scheduleWithFixedDelay(
+                    () -> ifOpen(this::reviewRoom), REVIEW_MILLIS, REVIEW_MILLIS, TimeUnit.MILLISECONDS);
+            rescuer.scheduleWithFixedDelay(
+                    this::makeCompactionsFit, REVIEW_MILLIS, REVIEW_MILLIS, TimeUnit.MILLISECONDS);
         } catch (RuntimeException e) {
             close(() -> {});
             throw e;
