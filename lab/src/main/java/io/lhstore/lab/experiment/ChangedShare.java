@@ -116,7 +116,6 @@ public final class ChangedShare extends Experiment {
     private static void compact(Path data) {
         try {
             Database database = new Database(data.resolve("current/rows"), COMPACTION_MEMORY, new Disk(data), false);
-            database.setReclaiming(true);
             database.run(() -> database.rocks.compactRange(database.versions));
             database.close(() -> {});
         } catch (IOException e) {
