@@ -37,6 +37,9 @@ public final class Replica {
     /** Kept by the {@link Rota}. */
     boolean resting = true;
 
+    /** The beat in which its heartbeat is due, and must not be put off: its followers' patience ends soon after. */
+    long dueInBeat;
+
     private final int group;
     private final Replicas replicas;
     private final Context context;

@@ -72,7 +72,7 @@ final class Rota {
                 ? Math.clamp(Math.ceilDiv(active.size(), VISITS_PER_BEAT), 1, beatsPerRound / 2)
                 : 1;
         return active.stream()
-                .filter(replica -> replica.isInUse() || (replica.group() + beats) % stride == 0)
+                .filter(replica -> replica.isInUse() || replica.dueInBeat == beats || (replica.group() + beats) % stride == 0)
                 .toList();
     }
 
@@ -82,8 +82,10 @@ final class Rota {
         long due = context.now() / heartbeatMillis;
         for (turn = Math.max(turn, due - beatsPerRound + 1); turn <= due; turn++) {
             for (int i = Math.floorMod(turn, beatsPerRound); i < all.size(); i += beatsPerRound) {
-                all.get(i).raft().repeatHeartbeat();
-                rouse(all.get(i));
+                Replica replica = all.get(i);
+                replica.raft().repeatHeartbeat();
+                replica.dueInBeat = replica.raft().leading() == null ? 0 : beats;
+                rouse(replica);
             }
         }
     }
