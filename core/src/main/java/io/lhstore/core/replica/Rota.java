@@ -72,7 +72,8 @@ final class Rota {
                 ? Math.clamp(Math.ceilDiv(active.size(), VISITS_PER_BEAT), 1, beatsPerRound / 2)
                 : 1;
         return active.stream()
-                .filter(replica -> replica.isInUse() || replica.dueInBeat == beats || (replica.group() + beats) % stride == 0)
+                .filter(replica ->
+                        replica.isInUse() || replica.dueInBeat == beats || (replica.group() + beats) % stride == 0)
                 .toList();
     }
 
