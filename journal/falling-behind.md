@@ -96,7 +96,19 @@ Coordinated commits then became the default for a crowd. They relieve the client
 - **Questions about locks were the nodes' largest work.** A primary answered "undecided" at its next sweep, and was asked again at once: ten times a second for each lock in somebody's way. It now holds the
   question while its lock lives.
 
-The three were not measured apart. Together they gave 81% over 25 s, also on a shared machine.
+The three were not measured apart, and **the target of 90% is still missed**. All of these are single runs of `bin/lab overload --pages 50000 --stores 2000`, with five nodes on 9 cores of a shared machine:
+
+| | flood | peak | committed, of the peak |
+|---|--:|--:|--:|
+| Direct, before (two runs) | 30 and 20 s | 10,100 and 6,200 | 96, 74% |
+| Direct, with `Starts` | 20 s | 7,200 | 124% |
+| Coordinated, with `Starts` | 35 s | 16,300 | 61% |
+| Coordinated, with the three cures | 25 s | 9,600 | 81% |
+| The same, with the machine calmer | 60 s | 23,400 | **64%** |
+
+A low peak flatters a run, so only the last row says much. There the delay held the nodes' queues near 30 ms, as it should, and yet they had up to 68,000 requests in progress. Two commits in three needed a rerun, and a third of the turns
+expired. At that rate each of the 50,000 pages is rewritten every 2 s, and a transaction that waits in many queues of 30 ms holds its keys for a good part of that. So we think that what is left is contention, which
+no queue shows: conflicts make waits, and those make conflicts. Not tried: a larger data set, which would test that; a shorter `queue-millis`; and making reruns and the waits for locks count towards the delay.
 
 ## The leader balancer did not settle
 

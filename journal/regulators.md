@@ -1,6 +1,6 @@
 # What each regulator gains by itself
 
-0.2.0 had about 29 regulators, each tuned on one machine. Each that is left was switched off alone, and the table has what that cost. *Simulated* figures are of one seed.
+0.2.0 had about 29 regulators, each tuned on one machine. Eighteen are left, which is more than the half that we wanted: nearly all that we switched off turned out to pay. The table has what each gains alone. *Simulated* figures are of one seed.
 
 | regulator | measured by | with | without | verdict |
 |---|---|---|---|---|
@@ -17,6 +17,12 @@
 | `LeaderBalancer` | Simulated [weak node](falling-behind.md#the-start-delay-wound-up-on-a-weak-node): its delay after 25 s | 2.6 s, and falling | 9.0 s, and growing | kept |
 | `Balancer`'s wait for a bulk load | Simulated load of 30 nodes: replicas copied | 18 | 86 | kept |
 | `Repair`'s patience | A simulated move to a node that takes nothing (`ControllerTest`) | ends | never does | kept |
+| `WarmUp` | Five restarts under load: longest transaction and p99 ([cold and silent](cold-and-silent.md)) | 257, 77 ms | 946, 179 ms | kept |
+| `SlowNodes` | Simulated p99, 5 s after a node gets a fifth of the CPU, a slow disk, 100 ms of delay or 5% loss | 4 ms each | 83, 44, 404, 344 ms | kept |
+| `Absences` | A simulated node that is up 8 s in 12: transactions over 250 ms, of 9,000 | 31 | 144 | kept |
+| `CachedPages` | µs a commit in the reading threads and the loop ([storage](storage-measured-again.md#each-regulator-alone)) | 400 to 440 | 495 to 533 | kept |
+
+`BulkQueue`, `CompactionRoom` and `ValueCleaner`, and the deletion of `CompactionRate`, are in [storage's regulators](storage-regulators.md).
 
 `Lanes` and `SocketThreads` do not run in the simulator, which has no threads.
 
