@@ -63,6 +63,18 @@ The first version drained the stage for every round, as a scan does, and asked 2
 - A read of changes uses a lease that is there, and neither takes nor prolongs one. Otherwise one follower would have put every idle bucket's heartbeat back to ten a second. It pays a confirmation round instead.
 - The last five seconds are read beside transactions, not in the bulk queue. They are as many as the writes, and a reader that was held to a share of the time could fall behind for good.
 
+## Measured
+
+[The manual](../docs/changes.md#what-it-costs) has the main figures. These are from a machine that others were using too.
+
+- After a full compaction, 34,812 changes cost the nodes 1.4 to 2.5 s of CPU, against 0.1 to 0.2 s before it and 11 to 15 s for a scan. So each changed row then costs 40 to 70 µs, which is a seek into a block that is not cached.
+  The time meets its tenth because changes are read on all nodes at once, and a scan mostly one page at a time. The CPU is at a tenth to a sixth.
+- With values of 80 bytes, one to a row, 30,000 changes took 1.3 to 1.5 s of the nodes' CPU, and the export of 6 million keys 9.5 to 11.9 s. Nearly every block has a changed key then, whatever finds them.
+- The index, when nobody reads it: `RowsBenchmark 16 512 3` with and without it, side by side, in three runs of two periods each. It added 0.8, −0.3, 10.0, 6.5, −2.4 and 0.2 µs to a commit, of which the nodes spend about 270 in all.
+  The mean is 1%, but the spread is wider than the 2% that it may cost.
+- On 1,024 buckets, with 3,000 transactions a second and three times as many threads running as there are cores, the follower's lag was 172 ms at p50 and 433 ms at p99.
+- A follower ran through a kill and a pause that together cost the quorum, and through a deletion by prefix. Its 636 rounds added up to the export of 25,877 keys.
+
 ## Checks
 
 In half of the seeds a client keeps a copy by changes alone, and the history checker takes the copy for a scan. I expected that to cover holds too, but in 400 seeds only 2 of 1,740 rounds began below the safe point. So holds have scripted tests.
