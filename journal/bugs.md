@@ -147,7 +147,7 @@ We had read both as "the balancer does not settle a large file". Their tables sh
 Seed 113646 destroyed two of the control group's three first nodes, one before and one during its move. The group was sound, with voters 1, 3, 4 and 5, but the table shows a move
 only when it is whole, and still said 1, 2 and 3. When a newcomer's disk filled, the planner brought "the holders" back into the target, dead node 2 among them. That one could never
 catch up, so the move was overdue, the sound newcomers were blamed, and it all began again. `node remove` was refused too, since by the table the group had no majority.
-An overdue move now drops its lost nodes first. Dropping them from every target would have shrunk a group of five whenever a node was away for a minute.
+An overdue move now drops its silent nodes first. (Our first fix dropped only those that count as lost. In seed 171478 the dead two were a whole zone, which is waited for much longer.) Dropping them from every target would have shrunk a group of five whenever a node was away for a minute.
 
 ## A twin that was an echo
 

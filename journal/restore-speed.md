@@ -53,3 +53,6 @@ The window stays at two.
 
 One machine gives three times the figure of twenty. There the tunnels shared the cores, the slowest processor had half the speed of the fastest, and every bucket that it held went
 at its pace. Half of those runs was also outside the steady rate. How much each of these costs has not been measured.
+
+With the packed pages and the nodes' new compiler settings, one more run on twenty machines took 47.3 s, which is 12.5 MB/s a node. The check and the start took 6.4 s, the middle ran at
+about 23 MB/s a node, and the last tenth of the keys took a quarter of the loading time. The target of 30 is missed.

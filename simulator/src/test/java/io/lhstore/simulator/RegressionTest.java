@@ -101,7 +101,7 @@ class RegressionTest extends Script {
     }
 
     @Test
-    void aStuckMoveOfTheControlGroupGoesOnWithoutItsLostNodes() {
+    void aStuckMoveOfTheControlGroupGoesOnWithoutItsSilentNodes() {
         start(5, 1);
         Table.Builder table = cluster.layout.since(0).toBuilder();
         table.getPlacementsBuilderList().stream()
@@ -109,7 +109,7 @@ class RegressionTest extends Script {
                 .forEach(control ->
                         control.clearReplicas().addAllReplicas(List.of(1, 2, 3)).addAllTarget(List.of(1, 5, 4, 3, 2)));
         // Node 2 was voted out early in the move, which the table does not show. It can't be voted in again.
-        table.getMembersBuilder(1).setState(Member.State.DOWN).setLost(true);
+        table.getMembersBuilder(1).setState(Member.State.DOWN);
         Layout layout = new Layout();
         layout.apply(table.build());
         Controller controller = new Controller(layout, settings, new Random(1), 0);

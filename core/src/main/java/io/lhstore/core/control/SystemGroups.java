@@ -101,9 +101,8 @@ final class SystemGroups {
             movingSince.remove(group);
         } else if (plan.now() - movingSince.computeIfAbsent(group, _ -> plan.now()) > patienceMillis) {
             movingSince.remove(group);
-            // The table shows no step of a move. A lost holder may have been voted out since, and can't be voted in.
-            List<NodeLoad> left =
-                    current.stream().filter(host -> !host.member.getLost()).toList();
+            // The table shows no step of a move. A silent holder may have been voted out since, and can't be voted in.
+            List<NodeLoad> left = current.stream().filter(host -> host.live).toList();
             if (left.size() < current.size() && left.size() >= SMALL) {
                 plan.move(placement, left);
                 return;
