@@ -5,6 +5,7 @@ import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.simulator.world.Host;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.BeforeEach;
@@ -93,6 +94,25 @@ class CatchUpFaultsTest extends Script {
             overwrite(100);
             assertThat(counter("tail_bytes_spilled")).isZero();
         });
+    }
+
+    @Test
+    void theEntriesAfterASnapshotAreKeptWhateverTheLimits() {
+        settings = settings.with(Setting.TAIL_BYTES, 1).with(Setting.TAIL_DISK_BYTES, 1);
+        start(3, 1);
+        Host away = followers(0).getFirst();
+        away.crash();
+        overwrite(10);
+        Hold<RaftMessage> lost = hold(
+                        RaftMessage.class, message -> message.getGroup() == 0 && message.getEntriesCount() > 0)
+                .to(away.port());
+        away.start();
+        until("the first entry after the snapshot is lost", lost::hasCaught);
+        lost.stopCatching();
+        long snapshots = counter("snapshots_installed");
+        awaitRest();
+
+        assertThat(counter("snapshots_installed")).isPositive().isEqualTo(snapshots);
     }
 
     private void assertOneSnapshotAfter(Runnable absence) {

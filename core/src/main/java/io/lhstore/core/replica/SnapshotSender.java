@@ -39,6 +39,9 @@ final class SnapshotSender {
     /** When each destination that found no room last asked, in the order in which they first did. */
     private final Map<Destination, Long> waiting = new LinkedHashMap<>();
 
+    /** By group, until when the receiver of its last snapshot may still be taking the entries after it. */
+    private final Map<Integer, Long> catchingUpUntil = new HashMap<>();
+
     private long allowance;
     private long allowanceAt;
 
@@ -77,8 +80,10 @@ final class SnapshotSender {
                 && waiting.remove(destination) != null;
     }
 
-    boolean isSending(Replica replica) {
-        return transfers.stream().anyMatch(transfer -> transfer.replica == replica);
+    /** Whether a snapshot is on its way or has just arrived. Without the entries after it, another would be needed. */
+    boolean needsTail(Replica replica) {
+        return catchingUpUntil.containsKey(replica.group())
+                || transfers.stream().anyMatch(transfer -> transfer.replica == replica);
     }
 
     void describe(GroupFact.Builder fact) {
@@ -109,6 +114,7 @@ final class SnapshotSender {
         if (!restingUntil.isEmpty()) {
             restingUntil.values().removeIf(until -> until <= context.now());
         }
+        catchingUpUntil.values().removeIf(until -> until <= context.now());
         if (!transfers.isEmpty()) {
             // Each gets the allowance first in turn.
             transfers.add(transfers.removeFirst());
@@ -169,6 +175,7 @@ final class SnapshotSender {
                 end();
             } else if (unacknowledged.getLast()) {
                 context.count(Counter.SNAPSHOTS_SENT);
+                catchingUpUntil.put(destination.group, context.now() + ATTEMPTS * resendMillis);
                 note("sent");
                 end();
             } else {

@@ -45,7 +45,7 @@ final class Tails {
     void limit() {
         if (expiry.isDue()) {
             replicas.stream()
-                    .filter(replica -> !sender.isSending(replica))
+                    .filter(replica -> !sender.needsTail(replica))
                     .forEach(replica -> replica.raft().tail().expire());
         }
         // In a replay nobody has said yet which entries are needed, and the newest are the likeliest.
@@ -83,7 +83,7 @@ final class Tails {
         }
         List<Replica> longestFirst = new ArrayList<>(replicas);
         longestFirst.removeIf(replica ->
-                sender.isSending(replica) && size.applyAsLong(replica.raft().tail()) <= KEPT_FOR_SNAPSHOT_BYTES);
+                sender.needsTail(replica) && size.applyAsLong(replica.raft().tail()) <= KEPT_FOR_SNAPSHOT_BYTES);
         longestFirst.sort(Comparator.comparingLong(
                 replica -> -size.applyAsLong(replica.raft().tail())));
         for (Replica replica : longestFirst) {
