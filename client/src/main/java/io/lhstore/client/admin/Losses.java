@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Works out from one look at the nodes what giving up some nodes' disks costs, and the plan that does it. */
 final class Losses {
+    private static final String LAGS = " has yet to get the newest table";
+
     private record Copy(int node, NodeInfo.Replica replica) {}
 
     private static final int FEATURE_LEVEL = 3;
@@ -92,6 +94,11 @@ final class Losses {
     /** In the order of their groups. */
     List<LostGroup> all() {
         return losses;
+    }
+
+    /** Whether all that stands in the way is news that is still spreading. */
+    boolean isOnlyEarly() {
+        return obstacles.stream().allMatch(obstacle -> obstacle.endsWith(LAGS));
     }
 
     /** Why it can't be told what is lost, if it can't. That may pass by itself. */
@@ -291,7 +298,7 @@ final class Losses {
                 .filter(id -> Groups.isBucket(group)
                         && nodes.containsKey(id)
                         && nodes.get(id).getTableVersion() < placement.getVersion())
-                .forEach(id -> obstacles.add("node " + id + " has yet to get the newest table"));
+                .forEach(id -> obstacles.add("node " + id + LAGS));
         emptied.stream()
                 .filter(id -> !lost.contains(id))
                 .forEach(id -> obstacles.add("node %d has lost its copy of %s: put its disk back, or add it to --lost"

@@ -113,6 +113,9 @@ public final class Recovery {
     /** Long enough for an election, and for a leader without a quorum to give up. */
     private static final int SECOND_LOOK_MILLIS = 3000;
 
+    /** While buckets move, some node is always a version of the table behind. */
+    private static final int MOST_LOOKS = 20;
+
     private final Link link;
     private final RandomGenerator random;
 
@@ -163,7 +166,7 @@ public final class Recovery {
             }
         }
         Losses losses = new Losses(view, lost);
-        if (losses.obstacle().isPresent()) {
+        for (int look = 1; losses.obstacle().isPresent() && look < (losses.isOnlyEarly() ? MOST_LOOKS : 2); look++) {
             link.pause(SECOND_LOOK_MILLIS);
             view = link.look(Cluster.FULL);
             losses = new Losses(view, lost);
