@@ -106,8 +106,9 @@ public final class OracleService implements Service {
         long eighth = Timestamps.ofMillis(context.now() - tickedAt) / 8;
         next += 7 * eighth;
         stepsLeft = Math.min(lead, stepsLeft + eighth);
-        if (context.clock.wall() < YEAR_2100_MILLIS) {
-            advanceTo(Timestamps.ofMillis(context.clock.wall()));
+        // A key's age is read from its timestamp, so one that lags would have it expire early.
+        if (context.clock.wallOrLater() < YEAR_2100_MILLIS) {
+            advanceTo(Timestamps.ofMillis(context.clock.wallOrLater()));
         }
         tickedAt = context.now();
         if (holdPeriod.isDue()) {

@@ -6,6 +6,7 @@ import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.raft.Tuning;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -115,7 +116,7 @@ final class Beats {
     void tick() {
         boolean sends = areSent() && !context.log.isStalled();
         RaftMessage timed = beat.toBuilder().setIndex(context.clock.wall()).build();
-        long slowest = Long.MAX_VALUE;
+        LongArrayList clocks = LongArrayList.of(context.clock.wall());
         List<Integer> silent = new ArrayList<>();
         List<Integer> abrupt = new ArrayList<>();
         int beating = 0;
@@ -138,10 +139,11 @@ final class Beats {
                 silent.add(entry.getIntKey());
             }
             if (partner.beating && partner.wallMillis > 0) {
-                slowest = Math.min(slowest, partner.wallMillis);
+                clocks.add(partner.wallMillis);
             }
         }
-        context.clock.setWitnessed(slowest == Long.MAX_VALUE ? 0 : Math.min(slowest, context.clock.wall()));
+        clocks.sort(null);
+        context.clock.compare(clocks.size() > 1 ? clocks.getLong(0) : 0, clocks.getLong(clocks.size() / 2));
         // If most seem silent, it is this node that is cut off.
         newlySilent = silent.size() > beating ? List.of() : silent;
         abrupt.stream().filter(newlySilent::contains).forEach(lost::accept);

@@ -9,6 +9,7 @@ public final class Clock {
     private long now;
     private long wall;
     private long witnessed;
+    private long median;
     private long resumedAt;
 
     Clock(long longestStep) {
@@ -54,7 +55,14 @@ public final class Clock {
         return witnessed;
     }
 
-    public void setWitnessed(long wallMillis) {
-        witnessed = wallMillis;
+    /** The later of this clock and the middle one of those that it hears, so that one slow clock does not hold it back. */
+    public long wallOrLater() {
+        return Math.max(wall, median);
+    }
+
+    /** Of this clock and those of the nodes whose beats it hears. */
+    public void compare(long slowestMillis, long medianMillis) {
+        witnessed = slowestMillis;
+        median = medianMillis;
     }
 }
