@@ -58,6 +58,11 @@ The oracle follows its leader's clock forward and never comes back. Reckoned by 
 The oracle's own record of such jumps reaches back only to the safe point. So nodes report their time of day, and the present is the latest that most of them have reached.
 After such a jump, new keys expire late, which is the safe side.
 
+That left out a clock that is behind, which a review found. An oracle whose leader was an hour slow stamped new keys as an hour old, and once the clock was corrected, a rule of
+20 s deleted keys that had been written a second before. The oracle now also follows the middle clock of those in its node's beats. To follow the fastest would have let any one node move the timestamps.
+
+The manual first told users to keep their prefixes clear of a combiner's queues. But `--row-prefix com`, for reversed host names, matches `combiner:`, and silently dropped queued additions. Sweeps now leave those rows unless the prefix names them.
+
 Rules are left out of backups. A restored rule would delete from a copy that may have been restored to get expired keys back.
 
 ## Yielding

@@ -131,6 +131,37 @@ class SweepFaultsTest extends Script {
     }
 
     @Test
+    void oneClockThatIsBehindExpiresNothing() {
+        start(3, 3);
+        Host behind = leader(Groups.ORACLE);
+        followers(Groups.ORACLE).forEach(host -> host.clock().shiftWall(3_600_000));
+        seconds(1);
+        List<String> keys = keys("site", 30);
+        store("young", keys);
+        behind.clock().shiftWall(3_600_000);
+        seconds(1);
+
+        reach(
+                submit(task(Action.EXPIRE).setName("old").setAfterMillis(20_000)),
+                now -> now.getSweep().getStage() == Stage.RESTING);
+        assertThat(values(keys)).containsOnly("young");
+        seconds(25);
+        assertThat(values(keys)).containsOnly(ABSENT);
+    }
+
+    @Test
+    void aCombinersQueuesAreSweptOnlyByName() {
+        start(3, 3);
+        List<String> keys = List.of("com.example/", "combiner:counts:0/addition");
+        store("old", keys);
+
+        end(submit(task(Action.DELETE).setRowPrefix(ByteString.copyFromUtf8("com"))));
+        assertThat(values(keys)).containsExactly(ABSENT, "old");
+        end(submit(task(Action.DELETE).setRowPrefix(ByteString.copyFromUtf8("combiner:counts:"))));
+        assertThat(values(keys)).containsOnly(ABSENT);
+    }
+
+    @Test
     void aBucketWithoutAQuorumHoldsUpNeitherTheOthersNorItsRecovery() {
         controlNodes = 3;
         start(7, 7);

@@ -3,6 +3,8 @@ package io.lhstore.client.engine;
 import com.google.protobuf.ByteString;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.StoreException;
+import io.lhstore.protocol.CombinerQueues;
+import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.ScanFilters;
 import io.lhstore.protocol.SweepStep;
@@ -128,12 +130,20 @@ final class SweepSteps {
             for (Response.Entry entry : page.getEntriesList()) {
                 if (task.getAction() == SweepTask.Action.BACKFILL) {
                     writes.delete(Notices.trigger(task.getName(), entry.getKey(), start));
+                } else if (isSpared(entry.getKey())) {
+                    continue;
                 } else if (isRewind() && !entry.getDeleted()) {
                     writes.copy(entry.getKey(), Optional.of(entry.getValue()));
                 } else {
                     writes.delete(entry.getKey());
                 }
             }
+        }
+
+        /** A combiner's queue holds additions for any keys, so only a prefix that names it may take it. */
+        private boolean isSpared(ByteString key) {
+            return CombinerQueues.includes(ByteString.copyFrom(Keys.row(key)))
+                    && !CombinerQueues.includes(task.getRowPrefix());
         }
 
         private CompletableFuture<Long> commit() {
