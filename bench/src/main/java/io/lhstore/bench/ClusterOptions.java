@@ -53,6 +53,18 @@ public final class ClusterOptions {
         return builder().connect();
     }
 
+    /** For a time after which data is deleted, where a forgotten "d" must not mean seconds. */
+    public static final class DurationsWithUnit implements ITypeConverter<Duration> {
+        @Override
+        public Duration convert(String text) {
+            Duration time = new Durations().convert(text);
+            if (!time.isZero() && Character.isDigit(text.charAt(text.length() - 1))) {
+                throw new TypeConversionException("'" + text + "' needs a unit, as in " + text + "d or " + text + "h");
+            }
+            return time;
+        }
+    }
+
     /** Reads 500ms, 10s, 2m, 1h or 7d. A bare number is seconds. */
     public static final class Durations implements ITypeConverter<Duration> {
         private static final Pattern FORM = Pattern.compile("(\\d{1,9}(?:\\.\\d+)?)(ms|s|m|h|d|)");

@@ -64,7 +64,7 @@ final class BackupCommands {
         @Option(
                 names = "--chain-for",
                 paramLabel = "TIME",
-                converter = ClusterOptions.Durations.class,
+                converter = ClusterOptions.DurationsWithUnit.class,
                 description = "How long a backup with --since can follow this one. 0 ends the chain. Default: 8d.")
         Duration chainFor = Backups.DEFAULT_CHAIN_TIME;
 

@@ -34,7 +34,7 @@ final class ExpireCommands {
                 names = "--after",
                 required = true,
                 paramLabel = "TIME",
-                converter = ClusterOptions.Durations.class,
+                converter = ClusterOptions.DurationsWithUnit.class,
                 description = "How long after its last write a key is deleted, such as 90d.")
         Duration after = Duration.ZERO;
 

@@ -62,6 +62,8 @@ class SweepCommandsTest {
                 assertThat(digests(now)).isEqualTo(digests(then));
             }
 
+            cli.run("expire", "set", "old", "--column-prefix", "content", "--after", "90")
+                    .fails(2, "needs a unit");
             cli.run("expire", "set", "old", "--column-prefix", "content", "--after", "90d")
                     .ok();
             assertThat(cli.run("expire", "list").ok()).isEqualTo("old\t90d\tcontent\t\n");
