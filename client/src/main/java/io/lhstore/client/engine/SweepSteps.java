@@ -130,12 +130,9 @@ final class SweepSteps {
             for (Response.Entry entry : page.getEntriesList()) {
                 if (task.getAction() == SweepTask.Action.BACKFILL) {
                     writes.delete(Notices.trigger(task.getName(), entry.getKey(), start));
-                } else if (isSpared(entry.getKey())) {
-                    continue;
-                } else if (isRewind() && !entry.getDeleted()) {
-                    writes.copy(entry.getKey(), Optional.of(entry.getValue()));
-                } else {
-                    writes.delete(entry.getKey());
+                } else if (!isSpared(entry.getKey())) {
+                    boolean restores = isRewind() && !entry.getDeleted();
+                    writes.copy(entry.getKey(), restores ? Optional.of(entry.getValue()) : Optional.empty());
                 }
             }
         }
