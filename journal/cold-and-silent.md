@@ -85,6 +85,32 @@ A node that has kept up for a while again gives its place to one that is slow no
 | `Absences`: a node that is up for 1.5 s in every 12 is repaired | after 39 s | not in 180 s |
 | `Absences`: up for 8 s in every 12; transactions over 250 ms, of 9,000 | 31 | 144 |
 
+## 22,000 buckets on a node
+
+Three nodes, 100 stores, 1,000 a second, and one restart. With no fault at all, 30 to 280 log lines in ten seconds were about elections, and single calls took up to 1.5 s. The buckets' numbers were 420 apart.
+When many replicas have work they are visited in turns, and that also put off a resting group's heartbeat, past its followers' patience. It now goes out in its own beat. The next run had no election in the half minute before the stop.
+
+The restart still misses by far: the longest transaction took 3.1 s before that change, and 6.5 s after it. Handing over 7,300 buckets takes 3.4 s. In the second run nearly all of them went to one of the two survivors,
+whose loop was then 93% busy for ten seconds. We did not find why. The simulator shares them out evenly, and so did the first run.
+
+## Separate machines
+
+Seven nodes and a dead eighth, and four generators with 500 stores each, all on machines of 4 cores behind a software tunnel: one run at 8,400 a second. The rate was taken from an earlier rig and was too high. The median machine was 88% busy,
+a quiet second had a p99 of 130 to 175 ms, and the median transaction took 90 ms, which is about all that the hottest row can bear. None failed, and no answer was wrong.
+
+| event | named after, s | p99 within twice the quiet one after, s | longest, ms |
+|---|--:|--:|--:|
+| The oracle's node is killed | | 4 | 1,172 |
+| It is paused | | 2 | 1,212 |
+| All are restarted in turn, 15 s apart | | The worst second's was 1,008 ms | 5,079 |
+| A fifth of the processor | 0.9 | 6 | 4,129 |
+| 100 ms of delay | 1.7 | 4 | 2,261 |
+| 5% loss | 2.1 | 4 | 762 |
+| A disk of 100 operations a second | 1.9 | At once | 1,212 |
+
+The oracle had a new leader 0.12 s after the kill, and 0.44 s after the pause. The longest times of the restarts climb by a fraction of a second each second while p99 stays near 250 ms, which is the mark of the hottest row's queue.
+Two nodes were set aside with no fault given. One ran for only 28% of the time and was 84 ms late, during the restarts. The other was idle, just after the load had ended, and had 63 segments sent again.
+
 ## An hour without faults
 
 Four nodes on four cores ran `crawl` from 2,000 stores at 2,900 a second, which was 70% of their closed loop, before the changes above. Other programs shared those cores, at a load average of 60 to 100 on 32.
