@@ -15,9 +15,6 @@
 | `CatchUp` | The same load: p99 of the second in which a node goes on after a pause of 6 s, three times each | 58, 34, 31 ms | 112, 59, 189 ms | kept |
 | `Backlog` | A simulated replica with a stalling disk ([tails](tails-on-disk.md#a-replica-that-never-catches-up)) | catches up | never does | **merged** into `CatchUp` |
 | `LeaderBalancer` | Simulated [weak node](falling-behind.md#the-start-delay-wound-up-on-a-weak-node): its delay after 25 s | 2.6 s, and falling | 9.0 s, and growing | kept |
-| `WarmUp` | Five [restarts](cold-and-silent.md#restarts) under load: the longest transaction, and p99 | 257, 77 ms | 946, 179 ms | kept |
-| `SlowNodes` | A simulated node with [100 ms of delay](cold-and-silent.md#a-starved-node): p99 | 4 ms | 404 ms | kept |
-| `Absences` | A simulated node that is up for 1.5 s in every 12 is repaired | after 39 s | not in 180 s | kept |
 | `Balancer`'s wait for a bulk load | Simulated load of 30 nodes: replicas copied | 18 | 86 | kept |
 | `Repair`'s patience | A simulated move to a node that takes nothing (`ControllerTest`) | ends | never does | kept |
 | `WarmUp` | Five restarts under load: longest transaction and p99 ([cold and silent](cold-and-silent.md)) | 257, 77 ms | 946, 179 ms | kept |
