@@ -86,9 +86,23 @@ Only engines with their own connections avoid that. They gave a fifth more at th
 [two-forward fence](two-forward-fence.md), so a request could take three hops or be refused in a run without faults. They would also be a second coordinator beside the loop's, which a node needs at low load, and one that the simulator
 can't run. And more nodes on the same cores give about as much with no code: five did 29,200 and 23,800 coordinated, against 18,000 and 19,600 direct, on a host that was short of CPU.
 
-Reading the forwarded path did show one waste. Forwarding gave each secondary commit an id, so its leader hurried the entry and sent an answer that nobody read. They now go unanswered, as a direct client's do.
+Reading the forwarded path did show one waste. Forwarding gave each secondary commit an id, so its leader hurried the entry and sent an answer that nobody read. They now go unanswered, as a direct client's do. That was not timed by itself.
 
 ## The decision
 
-The Java client chooses by the rule. In a small, crowded cluster it has the shorter tail at the same rate, the higher peak, and a quarter less CPU at both ends. The price is a hop, and
-that a commit whose outcome is unknown may take effect later. [The manual](../docs/performance.md) has the closing figures. They have not been repeated on two to six separate machines.
+The Java client chooses by the rule. In a small, crowded cluster it has the shorter tail at the same rate, the higher peak, a quarter less CPU on the servers, and a sixth less in the client. The price is a hop, and
+that a commit whose outcome is unknown may take effect later. It has not been measured on two to six separate machines.
+
+Beside 0.2.0, in turns, with the commands of [the manual](../docs/performance.md), which has PostgreSQL's figures:
+
+| a second | 0.2.0 | this release | ratio |
+|---|---|---|---|
+| `crawl` within 50 ms, 2,000 stores on three nodes | 19,181, 24,053, 24,996 | 23,750, 25,954, 26,460 | 1.24, 1.08, **1.06** |
+| Its server CPU for a commit, µs | 374, 375, 348 | 278, 269, 259 | |
+| `crawl` within 50 ms, two stores on five nodes | 50,633, 45,308, 46,261 | 47,797, 53,089, 43,569 | **0.94**, 1.17, 0.94 |
+| `hot`, two stores | 14,854, 13,998, 14,398 | 13,159, 13,974, 13,337 | **0.89**, 1.00, 0.93 |
+
+The aim was 1.4 times, and the host starved 0.2.0 in the first round. Three loops cap both versions, so the saved CPU is left idle. Two stores stay direct, so what they lost is not the coordinator's. It was not traced.
+
+One thing more is open. In two of three searches on five nodes, the first trial at the peak, about 30,000 a second, committed 15,000 to 18,000 in its second with a p99 of 1.1 s, and the next trial caught up at 37,000. All twelve cores are
+busy there. A start delay that grows and then falls would give that shape, but its gauge was not read, and one run on a slower machine did not repeat it.
