@@ -134,14 +134,14 @@ class TightDiskTest {
         }
     }
 
-    /** As 2 GB on 5,300 MiB, with much memory, at an eightieth of the size. Compactions finish between two flushes. */
+    /** As 2 GB on 5,300 MiB, with much memory, at an eightieth of the size. Writes get a fifth of the data ahead of compactions at most. */
     @Test
     void overwritesLeaveTheReserveAlone() throws Exception {
         open(130 * MIB, 63 * MIB);
         int count = 50_000;
         for (int round = 0; round < 2; round++) {
-            for (int from = 0; from < count; from += BATCH) {
-                write(from, from + BATCH, round);
+            for (int from = 0; from < count; from += 10 * BATCH) {
+                write(from, from + 10 * BATCH, round);
                 settle();
             }
         }
@@ -164,7 +164,11 @@ class TightDiskTest {
         while (duringACompaction && metric("rows_compactions_abandoned_total") == 0) {
             takeTheRoomDuringACompaction();
         }
-        leastFree = disk.freeBytes();
+        // How far the compaction got before the node was told is up to the test. What it wrote must go.
+        while (disk.freeBytes() < 8 * MIB) {
+            Thread.sleep(1);
+        }
+        leastFree = Long.MAX_VALUE;
 
         for (int from = count / 8; from < count; from += count / 8) {
             write(from, from + count / 8, -1);
