@@ -7,22 +7,35 @@ import io.lhstore.protocol.Timestamps;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** Which keys a sweep acts on, and how its command waits for it. */
 final class SweepOptions {
     private static final long REPORT_NANOS = Duration.ofSeconds(2).toNanos();
 
-    @Option(names = "--row-prefix", paramLabel = "P", description = "Only rows that start so.")
+    @Option(names = "--row-prefix", paramLabel = "P", converter = Prefix.class, description = "Only rows that start so.")
     String rowPrefix = "";
 
-    @Option(names = "--column-prefix", paramLabel = "P", description = "Only columns that start so.")
+    @Option(names = "--column-prefix", paramLabel = "P", converter = Prefix.class, description = "Only columns that start so.")
     String columnPrefix = "";
 
     @Option(names = "--dry-run", description = "Only count the keys, and change nothing.")
     boolean dryRun;
 
     private long reportedAt;
+
+    /** A shell variable that is not set must not widen a deletion. */
+    static final class Prefix implements ITypeConverter<String> {
+        @Override
+        public String convert(String text) {
+            if (text.isEmpty()) {
+                throw new TypeConversionException("an empty prefix matches everything: leave the option out for that");
+            }
+            return text;
+        }
+    }
 
     boolean isGiven() {
         return dryRun || !rowPrefix.isEmpty() || !columnPrefix.isEmpty();

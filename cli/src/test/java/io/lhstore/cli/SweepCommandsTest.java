@@ -48,6 +48,7 @@ class SweepCommandsTest {
             store.observers().drop("links");
 
             cli.run("delete", "--row-prefix", "").fails(2, "--row-prefix");
+            cli.run("delete", "--row-prefix", "", "--column-prefix", "content").fails(2, "leave the option out");
             cli.run("delete", "a.org/0", "title", "--dry-run").fails(2, "either");
             assertThat(cli.run("delete", "--row-prefix", "a.org/", "--dry-run").ok())
                     .isEqualTo("would delete 1,501 keys\n");
