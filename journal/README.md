@@ -96,6 +96,7 @@ the [manual](../README.md#manual) describes the product.
 - [What 50,000 seeds found after many changes at once](seeds-after-many-changes.md)
 - [Checking histories without a search](history-checker.md)
 - [The independent checks](independent-check.md)
+- [Fault tests that were changed for 0.3.0](changed-tests.md)
 - [Tests on real processes](tests-on-real-processes.md)
 - [The load generator and its checks](load-generator.md)
 - [What the experiments found](experiments.md)

@@ -15,10 +15,18 @@ import picocli.CommandLine.TypeConversionException;
 final class SweepOptions {
     private static final long REPORT_NANOS = Duration.ofSeconds(2).toNanos();
 
-    @Option(names = "--row-prefix", paramLabel = "P", converter = Prefix.class, description = "Only rows that start so.")
+    @Option(
+            names = "--row-prefix",
+            paramLabel = "P",
+            converter = Prefix.class,
+            description = "Only rows that start so.")
     String rowPrefix = "";
 
-    @Option(names = "--column-prefix", paramLabel = "P", converter = Prefix.class, description = "Only columns that start so.")
+    @Option(
+            names = "--column-prefix",
+            paramLabel = "P",
+            converter = Prefix.class,
+            description = "Only columns that start so.")
     String columnPrefix = "";
 
     @Option(names = "--dry-run", description = "Only count the keys, and change nothing.")
