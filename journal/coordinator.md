@@ -106,3 +106,6 @@ The aim was 1.4 times, and the host starved 0.2.0 in the first round. Three loop
 
 One thing more is open. In two of three searches on five nodes, the first trial at the peak, about 30,000 a second, committed 15,000 to 18,000 in its second with a p99 of 1.1 s, and the next trial caught up at 37,000. All twelve cores are
 busy there. A start delay that grows and then falls would give that shape, but its gauge was not read, and one run on a slower machine did not repeat it.
+
+Coordination may also do worse in overload. Offered 25,000 a second where the peak was 14,000, on a busy, shared machine, three nodes committed 13,700 direct and 11,100 coordinated, in one run each. A client that hears nothing for a
+second takes the steps itself, so work may be done twice just when there is no room for it. On that machine, cold processes that were offered 10,000 a second from their start were still seconds behind after 20 s.
