@@ -190,6 +190,40 @@ class RestoreFaultsTest extends Script {
     }
 
     @Test
+    void aLockWhosePrimaryWasClearedByAnAbandonedRestoreIsRolledBack() {
+        start(3, 2);
+        ClusterJob job = loading();
+        send(load(job, a));
+        long start = timestamp();
+        Request.Check.Builder abort = Request.Check.newBuilder().setAbort(Request.Check.Abort.ALWAYS);
+        send(request(a, start).setCheck(abort));
+        order(job, JobOrder.newBuilder().setAbandon(true));
+        reach(now -> now.getState() == State.ABANDONED);
+
+        assertThat(send(prewrite(b, start, a, "late")).getCode()).isEqualTo(Code.OK);
+        assertThat(send(getAt(b, timestamp())).hasValue()).isFalse();
+    }
+
+    @Test
+    void aBucketThatWasSetBackToBeforeItsRestoreAwaitsItsData() {
+        controlNodes = 3;
+        start(3, 1);
+        Host survivor = followers(0).getLast();
+        Hold<RaftMessage> entries =
+                hold(RaftMessage.class, message -> message.getGroup() == 0).to(survivor.port());
+        ClusterJob job = loading();
+        send(load(job, a));
+        finish(job);
+        holders(0).stream().filter(host -> !host.equals(survivor)).forEach(Script::restartEmpty);
+        entries.stopCatching();
+        seconds(5);
+        new Rescuer(cluster).recover();
+        awaitRest();
+
+        assertThat(await(ask(leader(0), getAt(a, timestamp()))).getDetail()).contains("lost its data");
+    }
+
+    @Test
     void aRoundThatStartsOverKeepsNothingOfTheLast() {
         start(3, 2);
         ClusterJob first = loading();

@@ -113,9 +113,8 @@ final class Cells {
 
     /** Whether one that started below {@link #oldest}, still holds a lock somewhere and has no trace here, never commits. */
     boolean rulesOut(long start) {
-        // A bucket that awaited its data took no lock between its rebuilding and its horizon.
-        long remembersFrom =
-                bucket.doubt() != 0 ? bucket.doubt() : bucket.availability().horizon();
+        // Only a recovery loses the record of a commit that has locks left: none was left when a restore closed the buckets.
+        long remembersFrom = bucket.doubt();
         boolean marked = context.layout.excused().concerns(start) && start < bucket.fence();
         return start >= remembersFrom && (start >= context.safePoint() || marked);
     }

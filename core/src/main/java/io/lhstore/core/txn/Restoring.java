@@ -46,7 +46,7 @@ final class Restoring {
         this.gate = gate;
         availability = bucket.availability();
         context = tenure.context();
-        ClusterJob job = Restorations.running(context.layout.jobs());
+        ClusterJob job = job();
         if (job != null && due(job) == Kind.SPOILED) {
             // A recovery may have set it back to before it was closed.
             gate.shut();
@@ -54,13 +54,13 @@ final class Restoring {
     }
 
     boolean isIdle() {
-        ClusterJob job = Restorations.running(context.layout.jobs());
+        ClusterJob job = job();
         return !gate.isShut() && (job == null || due(job) == Kind.NONE);
     }
 
     /** Proposes the next step, if it can be taken. Returns whether the tenure must end. */
     boolean step() {
-        ClusterJob job = Restorations.running(context.layout.jobs());
+        ClusterJob job = job();
         Kind kind = job == null ? Kind.NONE : due(job);
         if (job == null || kind == Kind.NONE) {
             return gate.isShut();
@@ -87,6 +87,21 @@ final class Restoring {
         return availability.step().getRound() == job.getRound()
                 && availability.step().getKind() == Kind.CLOSED
                 && bucket.doubt() < job.getRestore().getTimestamp();
+    }
+
+    /** The running one, unless a recovery has set the bucket back to before a whole restore that has ended. */
+    private @Nullable ClusterJob job() {
+        if (bucket.doubt() != 0 && !availability.isClosed()) {
+            for (ClusterJob job : context.layout.jobs()) {
+                if (job.hasRestore()
+                        && Restorations.isWhole(job.getRestore())
+                        && job.getState() == ClusterJob.State.DONE
+                        && availability.step().getRound() < job.getRound()) {
+                    return job;
+                }
+            }
+        }
+        return Restorations.running(context.layout.jobs());
     }
 
     private Kind due(ClusterJob job) {
