@@ -97,3 +97,10 @@ that the backup does not have, if its first reader died before the end.
 | The loader reads the file twice | Chosen. The first pass checks the SHA-256 and notes a CRC-32C for each 128 KiB. The second parses those only once it has that CRC. |
 
 A restore thus reads each file three times, and not twice. The times above are from before this. [restore-speed.md](restore-speed.md) has its cost.
+
+## Two gaps that later seeds found
+
+- **Seed 211213.** A bucket's only survivor had been cut off before a restore began, and the restore had ended before the recovery. Only a running restore spoiled such a
+  bucket, so this one opened empty beside the restored ones. The loss was within the period in doubt, but a restore is to be whole. A rebuilt bucket that never took a finished restore's steps now awaits its data.
+- **Seed 203166.** An abandoned restore cleared a bucket and raised its horizon. A transaction that had begun just before locked a key in another bucket, and its primary's answered
+  "too old" for ever. No lock outlives a restore's closing, so a lock that is held later belongs to no commit that was cleared, and can be rolled back.

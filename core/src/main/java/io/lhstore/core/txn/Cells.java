@@ -113,7 +113,8 @@ final class Cells {
 
     /** Whether one that started below {@link #oldest}, still holds a lock somewhere and has no trace here, never commits. */
     boolean rulesOut(long start) {
-        // Only a recovery loses the record of a commit that has locks left: none was left when a restore closed the buckets.
+        // Only a recovery loses the record of a commit that has locks left: none was left when a restore closed the
+        // buckets.
         long remembersFrom = bucket.doubt();
         boolean marked = context.layout.excused().concerns(start) && start < bucket.fence();
         return start >= remembersFrom && (start >= context.safePoint() || marked);
