@@ -47,6 +47,7 @@ public final class Simulation {
     private final Dice dice;
     private final Scenario scenario;
     private final Cluster cluster;
+    private long copiedAt;
 
     private Simulation(World world, Function<Dice, Scenario> scenarios) {
         this.world = world;
@@ -105,7 +106,7 @@ public final class Simulation {
         if (scenario.faults().isEmpty()) {
             cluster.wires.tap((from, to, frame) -> forbidTimeouts(frame));
         }
-        cluster.wires.tap((from, to, frame) -> watchImpairments(frame));
+        cluster.wires.tap((from, to, frame) -> watchCopies(watchImpairments(frame)));
         if (scenario.disastrous()) {
             playDisaster(workload, nemesis);
             return;
@@ -249,6 +250,13 @@ public final class Simulation {
         return true;
     }
 
+    private Frame watchCopies(Frame frame) {
+        if (frame.getPeerCount() > 0 && frame.getPeerList().stream().anyMatch(PeerMessage::hasSnapshotPart)) {
+            copiedAt = world.now();
+        }
+        return frame;
+    }
+
     private Frame watchImpairments(Frame frame) {
         for (PeerMessage message : frame.getPeerList()) {
             for (Member member : message.getDirective().getTable().getMembersList()) {
@@ -264,10 +272,12 @@ public final class Simulation {
     }
 
     private void awaitRest() {
-        // A long run leaves more history to copy, and the file may still be growing.
-        long patience = Math.max(PATIENCE, 2 * scenario.duration());
+        // A long run leaves more history, and gets more time while that is being copied. The file may still be growing.
+        long began = world.now();
+        long most = Math.max(PATIENCE, 2 * scenario.duration());
         world.await(
-                () -> patience + Math.max(0, cluster.layout.buckets() - SMALL_FILE) * PATIENCE_PER_BUCKET,
+                () -> Math.clamp(copiedAt + 10 * SECOND - began, PATIENCE, most)
+                        + Math.max(0, cluster.layout.buckets() - SMALL_FILE) * PATIENCE_PER_BUCKET,
                 () -> new Health(cluster).unrest());
     }
 }
