@@ -27,6 +27,7 @@ public class Recorder {
     static final int[] FIXED_SIZES = {24, 100, 400, 900, 1500, 4000};
 
     static final String OBSERVER = "receipts";
+    static final long FIRST_HOLD = System.nanoTime() + 60_000_000_000L;
     static final int CHURN_KEYS = 80_000;
     static final ScheduledExecutorService later = Executors.newScheduledThreadPool(8);
     static final AtomicInteger unsettled = new AtomicInteger();
@@ -35,6 +36,7 @@ public class Recorder {
     static String name;
     static Store[] stores;
     static ThreadLocal<Store> sleepers;
+    static ThreadLocal<Store> crowd;
     static volatile boolean stopped;
 
     public static void main(String[] args) throws Exception {
@@ -50,6 +52,7 @@ public class Recorder {
             default -> builder.get();
         }).map(Store.Builder::connect).toArray(Store[]::new);
         sleepers = ThreadLocal.withInitial(() -> builder.get().coordinated(random(2) == 0).connect());
+        crowd = ThreadLocal.withInitial(() -> builder.get().timeout(Duration.ofSeconds(random(2) == 0 ? 3 : 30)).connect());
         if (Boolean.getBoolean("define")) {
             stores[0].observers().define(OBSERVER, "o");
             System.exit(0);
@@ -124,6 +127,16 @@ public class Recorder {
                 List<Key> keys = some(1 + random(4), () -> Key.of("r" + random(300), "c" + random(12)));
                 transact(stores[new int[] {4, 4, 6, 7}[random(4)]], tx -> get(tx, keys), Recorder::uniqueOrNone);
                 read(stores[1], view -> get(view, keys));
+                return 10;
+            }
+            case "crowd" -> {
+                // With over 128 clients on a node, a store with default settings hands its commits over.
+                List<Key> keys = some(1 + random(4), () -> Key.of("r" + random(300), "c" + random(12)));
+                transact(crowd.get(), tx -> get(tx, keys), Recorder::uniqueOrNone);
+                return 1000;
+            }
+            case "changes" -> {
+                readChanges(random(3) == 0 ? random(55_000) : random(1500));
                 return 10;
             }
             case "aged" -> {
@@ -383,6 +396,36 @@ public class Recorder {
         }
         log("S", at, found);
         stores[0].admin().holds().release(hold);
+    }
+
+    /** After a minute, half of the earlier snapshots have a hold that keeps only deletions. The others may be too old, but never short. */
+    static void readChanges(int afterMillis) {
+        long asked = System.nanoTime();
+        long since = issued(stores[0].timestamp(), asked);
+        String hold = random(2) == 0 && asked > FIRST_HOLD ? name + "-" + since : null;
+        if (hold != null) {
+            stores[0].admin().holds().keepDeletions(hold, since, Duration.ofMinutes(3));
+        }
+        for (int left = afterMillis; left > 0 && !stopped; left -= 100) {
+            sleep(100);
+        }
+        long opened = System.nanoTime();
+        try (Snapshot view = stores[random(stores.length)].snapshot()) {
+            int parts = 1 + random(3);
+            List<Change> changes = new ArrayList<>();
+            for (int part = 1; part <= parts; part++) {
+                view.changes(since, Scan.all().part(part, parts)).forEach(changes::add);
+            }
+            log("G", view.timestamp(), changes.stream().map(c -> text(c.key(), c.value().orElse(null))).collect(Collectors.joining(" ")));
+            log("D", since, view.timestamp(), changes.stream().map(c -> text(c.key(), null).split(" ")[0]).collect(Collectors.joining(" ")));
+        } catch (SnapshotTooOldException e) {
+            log("Z", "past", hold == null ? asked : opened, System.nanoTime());
+            throw e;
+        } finally {
+            if (hold != null) {
+                stores[0].admin().holds().release(hold);
+            }
+        }
     }
 
     /** A write of column o notifies the observer, and one of column t comes with a trigger. */

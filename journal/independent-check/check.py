@@ -13,6 +13,7 @@
   X snapshot prefix (k v)...  a scan of the rows with a prefix             B name timestamp   a hold's snapshot was "too old"
   K handle                    that handle                                  E handle outcome   one that is cut or foreign was answered
   R start key -               an observer's run, which writes a receipt    I                  the observer came to rest at the end
+  D from to key...            the keys that `changes` gave; their values are a G at the later snapshot
   N backup now (key -)...     a restored cluster's timestamp and pending notifications, after its scan as an S at the backup's
 
 --doctor falsifies a record that passes, in one way at a time, and fails unless each is caught.
@@ -20,6 +21,7 @@
 import bisect
 import sys
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 from pathlib import Path
 
 SECOND = 10**9
@@ -31,6 +33,20 @@ def pairs(fields):
 
 def is_unique(value):
     return value != "-" and int(value.split(":")[0]) >= 16
+
+
+def check_changes(lists: Iterable[list[str]], writes: dict[int, dict[str, str]], commits: dict[int, int], undecided: set[int],
+                  wrong: dict[str, list], counts: Counter) -> None:
+    """A list has exactly the keys that were committed between its snapshots, once each, and perhaps those of unsettled writers."""
+    events = sorted((commit, key) for start, commit in commits.items() for key in writes.get(start, ()))
+    perhaps = {key: start for start in sorted(undecided, reverse=True) for key in writes[start]}
+    for since, to, *keys in lists:
+        first, last = (bisect.bisect_left(events, (int(timestamp), "")) for timestamp in (since, to))
+        expected = {key for _, key in events[first:last]}
+        counts.update({"lists of changes": 1, "changes": len(keys)})
+        wrong["change missing"] += [(since, to, key) for key in expected - set(keys)]
+        wrong["change invented"] += [(since, to, key) for key in set(keys) - expected if perhaps.get(key, int(to)) >= int(to)]
+        wrong["change repeated"] += [(since, to)] * (len(set(keys)) < len(keys))
 
 
 def check(lines, retention):
@@ -81,6 +97,7 @@ def check(lines, retention):
             counts[f"long{name}, committed"] = len(starts & commits.keys())
             counts[f"long{name}, aborted"] = len(starts & aborted)
         counts.update({"long never settled": len(long & undecided), "long never settled, seen": len(long & seen.keys())})
+    check_changes(fields("D"), writes, commits, undecided, wrong, counts)
     writers, perhaps = defaultdict(list), defaultdict(list)
     for start in sorted([*commits, *seen]):
         for key in writes[start]:
@@ -218,6 +235,11 @@ def forgeries(lines):
     yield "history dropped early", "too old too soon", {end: line("Z past 0", SECOND)}
     yield "open snapshot dropped", "open snapshot lost", {end: line("Z open 0", 61 * SECOND)}
     yield "hold dropped", "hold lost", {end: "B nightly 1"}
+    if any(f[0] == "D" for f in split):
+        when = commit[last][1]
+        yield "changes miss a key", "change missing", {end: line("D", when, when + 1)}
+        yield "changes have a key of before", "change invented", {end: line("D", when + 1, when + 2, "x/never")}
+        yield "changes repeat a key", "change repeated", {end: line("D", when, when + 1, key, key)}
     if any(f[0] == "I" for f in split):
         def run(start, seen_at):
             return [line("R", start, "x/o -"), line("W", start, f"x/z{start} 16:a"), line("G", seen_at, f"x/z{start} 16:a")]

@@ -13,6 +13,7 @@ all (observers, holds, scans in parts and backups, through SIGTERM, two emptied 
 leases (that load, with leaders and oracles that are deposed and don't know it), all-power (that load, with the faults of power),
 emptied (that load, with two emptied disks again and again), handed (commits that nodes coordinate, with the usual faults and slow nodes),
 twins (two processes as one node), outage (two nodes stay down until clean-up goes on without their buckets).
+In handed and all, the interpreter must have the Python client. changes.py, sweeps.py and erasure.py add scenarios of their own.
 Except in upgrade and reopen, OLDER_BUILD only gives one recorder its client.
 MEMORY=2GiB,512MiB gives the nodes these sizes in turn. From 1 GiB on, a node has another collector and a longer log tail.
 """
@@ -27,23 +28,24 @@ import threading
 import time
 import urllib.request
 from collections import Counter
+from collections.abc import Callable
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 folder, scenario, seconds, seed, new = Path(sys.argv[1]), sys.argv[2], int(sys.argv[3]), int(sys.argv[4]), sys.argv[5]
 old = sys.argv[6] if len(sys.argv) > 6 else new
-RETENTION = 10
+RETENTION, ERASE_SECONDS = 10, 30
 MEMORY = os.environ.get("MEMORY", "512MiB").split(",")
 JOBS = "mix=6 read=3 list=1 grow=1 churn=2 die=1 big=1 same=3 peek=2".split()
 HANDED = "handed=16 glance=2 race=2 hot=4 aged=1".split()
 SPECIAL_JOBS = {"large": ["huge=12"], "calm": ["hot=256"], "clocks": ["aged=4"], "deposed": ["sleeper=40", "mix=24"],
-                "handed": HANDED, "twins": [*HANDED, "sleeper=24"], "outage": ["handed=24", "mix=16", "die=4", "aged=1"],
+                "handed": [*HANDED, "crowd=160"], "twins": [*HANDED, "sleeper=24"], "outage": ["handed=24", "mix=16", "die=4", "aged=1"],
                 "merges": ["bulk=6"], "lag": ["wide=1", "same=6", "churn=2"], "lag-large": ["wide=1", "huge=3"],
                 "long": ["long=1", "longdie=3", "longread=3", "scan=2"], "long-alone": ["longdie=1", "longread=1", "scan=1"]}
 VICTIM_JOBS = {"long": ["mix=6", "long=2"], "long-alone": ["long=1"]}.get(scenario, ["mix=6"])
 FEATURES = "handed=6 glance=4 race=3 note=4 observe=1 sleeper=24 filter=1 aged=1 hot=4".split()
 HOLDS = [] if scenario in ("leases", "outage") else ["hold=1"]  # They keep most old versions from being cleaned up.
-OBSERVED = scenario in ("all", "all-power", "leases", "emptied")
+OBSERVED = scenario in ("all", "all-power", "leases", "emptied", "changes")
 POWER = scenario in ("power", "clocks", "all-power")
 if OBSERVED:
     JOBS = "mix=6 read=3 list=1 grow=2 churn=1 die=1 same=1 peek=1 note=2 observe=1".split()
@@ -76,6 +78,8 @@ def start(k, *options):
     subprocess.run(["chown", "-R", str(5000 + k), data(k).parent], check=True)
     preload = [f"LD_PRELOAD={folder}/powercut.so", "POWERCUT_SKEW=1"] if POWER else []
     slow = ["--set", "election-millis=6000"] if scenario in ("deposed", "leases") and k == 1 else []
+    if scenario in ("erasure", "changes"):  # Only a compaction drops the records of deletions.
+        slow += ["--set", f"erase-millis={ERASE_SECONDS * 1000}"]
     if scenario == "leases":
         # A lease outlasts an election, and no node is called flapping, after which it would lead nothing.
         slow += ["--set", "lease-millis=5000", "--set", "down-millis=20000"]
@@ -118,6 +122,11 @@ def record(name, build, jobs, *options, cluster=CLUSTER):
     recorders[name] = subprocess.Popen(
         [f"{os.environ['JAVA_HOME']}/bin/java", "-Xmx3g", "-XX:+UseParallelGC", *options, "-cp", f"{build}/client/*",
          (HERE if build == new else Path(build)) / "Recorder.java", cluster, folder, name, *jobs], stderr=open(folder / f"{name}.log", "w"))
+
+
+def record_python() -> None:
+    """The Python client works on the same keys as the Java ones."""
+    recorders["python"] = subprocess.Popen([sys.executable, HERE / "recorder.py", CLUSTER, folder], stderr=open(folder / "python.log", "w"))
 
 
 def cut(senders, receivers, both_ways, meanwhile=lambda: nap(1, 6)):
@@ -389,6 +398,8 @@ def load_with_faults():
     record("second", old if scenario == "reopen" else new, SPECIAL_JOBS.get(scenario, JOBS + ["hot=24", "aged=1"]),
            *["-Dtimeout=2"] * (scenario == "outage"))
     record("victim", new, VICTIM_JOBS)
+    if scenario in ("handed", "all"):
+        record_python()
     time.sleep(10)
     if scenario == "calm":
         time.sleep(seconds)
@@ -439,7 +450,7 @@ def closing_checks():
     record("last", new, ["drain=1" if OBSERVED else "scan=1"])
     assert recorders["last"].wait(150) == 0
     recorders.clear()
-    if not backups and scenario not in ("handed", "twins", "outage"):
+    if not backups and scenario not in ("handed", "twins", "outage", "changes", "sweeps", "erasure"):
         back_up(None)
     for thread in backups.values():
         thread.join(150)
@@ -471,22 +482,27 @@ def restore_backups():
             subprocess.run([lhstore, "cluster", "down", "--dir", home], capture_output=True)
 
 
-folder.mkdir()
-signal.signal(signal.SIGTERM, signal.default_int_handler)
-failure = None
-try:
-    for stage in set_up, load_with_faults, closing_checks, restore_backups:
-        try:
-            stage()
-        except (AssertionError, subprocess.TimeoutExpired) as e:
-            failure = e
-            say("FAILED:", e, cli("status", check=False))
-            for k in (k for k in NODES if nodes[k].poll() is None):
-                with open(folder / f"n{k}.metrics", "ab") as out:
-                    subprocess.run(["curl", "-sm2", f"http://{address(k)}/health", f"http://{address(k)}/metrics"], stdout=out)
-finally:
-    for process in [*nodes.values(), *recorders.values()]:
-        process.kill()
-(folder / "tally.json").write_text(json.dumps(tally, indent=0))
-say({name: n for name, n in tally.items() if not name.startswith("lhstore_")}, "peak MiB", dict(peak))
-sys.exit(subprocess.run([sys.executable, HERE / "check.py", folder, str(RETENTION)]).returncode or bool(failure))
+def main(*stages: Callable[[], None]) -> None:
+    folder.mkdir()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    failure = None
+    try:
+        for stage in stages:
+            try:
+                stage()
+            except (AssertionError, subprocess.TimeoutExpired) as e:
+                failure = e
+                say("FAILED:", e, cli("status", check=False))
+                for k in (k for k in NODES if nodes[k].poll() is None):
+                    with open(folder / f"n{k}.metrics", "ab") as out:
+                        subprocess.run(["curl", "-sm2", f"http://{address(k)}/health", f"http://{address(k)}/metrics"], stdout=out)
+    finally:
+        for process in [*nodes.values(), *recorders.values()]:
+            process.kill()
+    (folder / "tally.json").write_text(json.dumps(tally, indent=0))
+    say({name: n for name, n in tally.items() if not name.startswith("lhstore_")}, "peak MiB", dict(peak))
+    sys.exit(subprocess.run([sys.executable, HERE / "check.py", folder, str(RETENTION)]).returncode or bool(failure))
+
+
+if __name__ == "__main__":
+    main(set_up, load_with_faults, closing_checks, restore_backups)
