@@ -16,7 +16,7 @@
 
 ## Found on real processes
 
-None gave a wrong answer, but the first two could lose data. [The independent check](independent-check.md) has the runs.
+None gave a wrong answer, but the first two could lose data. [The first independent check](earlier-checks.md) has the runs.
 
 | what went wrong | cause and fix | found by |
 |---|---|---|

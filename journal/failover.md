@@ -68,7 +68,7 @@ With the count of ones, the pace and the tail, one run of two faults gave longes
 In the first of them the host took two of the VM's cores. [The current figures](../docs/benchmarks.md#failover) have the named heirs too.
 
 Two tests had leaned on the old heirs. One needed a certain follower to win, and now arranges that. The other counted bytes on their way to a
-returned node, and counted them twice when a heartbeat had them sent again. [The third check](independent-check.md#the-third-check) looked at both.
+returned node, and counted them twice when a heartbeat had them sent again. [The third check](earlier-checks.md#the-third-check) looked at both.
 
 ## With a resident heap
 
