@@ -74,7 +74,35 @@ that signal, or it would yield to itself. While it yields, a transaction has 64 
 ## Reading a rewind's old values
 
 At first the sweep read them by gets, four at a time, since a value may have 8 MiB and nothing tells beforehand. On a shared machine a million keys took 31 and 42 s, against 9 and 11 s to delete
-them. Now the bucket reads them with the page of changes, on the same worker, and ends the page by their bytes. That is less code too.
+them. Now the bucket reads them with the page of changes, on the same worker, and ends the page by their bytes. That is less code too. A rewind now takes twice as long as a deletion.
+
+## Speed
+
+[sweeps.sh](sweeps.sh) has the method: three nodes with three replicas on 12 cores of one quiet machine, values of 200 bytes, beside a `crawl` of 200,000 pages. Three runs, each on a new cluster.
+Times are the whole command's, with its start.
+
+| seconds | 1,000 keys | 1,000,000 keys |
+|---|---|---|
+| `delete --dry-run` | 2.5, 1.9, 2.2 | 3.2, 2.6, 3.3 |
+| `delete` | 2.2, 1.9, 1.8 | 7.9, 6.9, 7.9 |
+| `rewind` | 1.8, 1.4, 1.3 | 16.4, 14.1, 15.5 |
+| `observers backfill` | 2.1, 2.1, 1.8 | 12.1, 11.0, 9.8 |
+| `expire set`, until the rule is seen waiting | 2.4, 2.1, 3.1 | 38.2, 16.1, 12.0 |
+
+The last row is only an upper bound. A rule of 1 s rests for under a second between its passes, and the command that polls can miss that. I take the 38 s for such misses, but did not trace it.
+
+| `crawl` at 10,000 a second for 10 s, p99 in ms | machine | before | during | after |
+|---|---|--:|--:|--:|
+| A rule that matches nothing, and passes over all keys without end | quiet | 13.1 | 15.7 | 17.5 |
+| The same | quiet | 13.1 | 18.7 | 14.1 |
+| The same | shared | 40.4 | 43.8 | 45.3 |
+| A deletion of other rows | shared | 46.6 | 27.4 | 25.2 |
+| A rewind of other rows | shared | 25.2 | 30.6 | |
+
+The target was 1.5 times, and the worst is 1.43. The quiet runs reached their time limit before the deletion, and the first before the rule too. So sweeps that write have only one run each, on a machine whose
+noise is as large as the effect. Beside `crawl` they did about 6,000 keys a second on the three nodes together, a twentieth of a deletion's rate alone.
+
+Nothing was measured on separate machines, on data beyond memory, or with a sweep of the very keys that `crawl` writes. A node takes one transaction at a time for each sweep, so more would be faster on an idle cluster.
 
 ## What the checks found
 
