@@ -61,6 +61,9 @@ the [manual](../README.md#manual) describes the product.
 - [Storage for a real server's share](storage-at-size.md)
 - [Storage, measured again](storage-measured-again.md)
 - [A tight disk](tight-disk.md)
+- [Beyond memory: PostgreSQL, the roofline and the stalls](storage-beyond-memory.md)
+- [Storage's regulators, each by itself](storage-regulators.md)
+- [Deleted means gone](erasure.md)
 - [The shared log: recycled segments, direct writes, and no names to sync](shared-log.md)
 - [Large values on a small node](large-values.md)
 - [The garbage collector and a node's memory](garbage-collector.md)

@@ -2,6 +2,8 @@
 
 ## The problem
 
+[Beyond memory](storage-beyond-memory.md) and [the regulators](storage-regulators.md) have later figures.
+
 [Storage at size](storage-at-size.md) left four misses: a restart of 41 s, stalls over 250 ms, 750 to 880 commits a second per core
 beyond memory, and a fifth more CPU in memory. **The restart is now bounded. The CPU is no lower: nothing that was tried paid enough.**
 

@@ -47,6 +47,14 @@ two pieces; smaller levels did the rest. That was before old tables were deleted
 The price is more compaction on a tight disk: 17 GB in the first two imports, where 0.2.0 had written 3 when it
 stopped. With 12 GB free or more, a node of 4 GiB has the same sizes as before; with 25, any node.
 
+## Room that goes in mid-compaction
+
+A compaction that had begun ran on into the full disk, and the test took the room only at a quiet moment. RocksDB 11.8 can abort its compactions. So `CompactionRoom`, which now owns
+all of the above, does that when they have more left to read than is free. RocksDB then asks again, is refused, and the pieces take over. The check runs five times a second and before each drain.
+
+The test of the reserve failed on busy machines because it took "no bytes pending" for "done". A compaction could still be running then, and its old tables were not yet deleted. It now waits for both, as often as before. Twelve copies at once
+on two busy cores left 7.2 MiB free at least, where the limit is 3.9.
+
 ## Limits
 
 A table can't be rewritten with less room than its size. One of 64 MiB needs about 170 MiB free beyond a stage, which a reserve of the default size

@@ -1,0 +1,63 @@
+# Deleted means gone
+
+## The problem
+
+A deleted value was still readable in a log segment 20 minutes later. Reading the code for every place that a value reaches found eight, and none had a bound:
+
+| place | why it stayed |
+|---|---|
+| The log | Segments are written over only as fast as the node writes, and a quiet node took no checkpoint. |
+| Old checkpoints | They hold the values of locks, rolled back or not, in tables that were merged only once there were eight. |
+| The tables | RocksDB compacts where writes pile up. |
+| Value files | The cleaner leaves garbage alone while the disk has room. |
+| The end of a value file | What a crash left beyond the listed length was ignored, not removed. |
+| Spilled tails | They had a limit in bytes, and none in time. |
+| `damaged/` | Nobody deleted it. |
+| RocksDB's manifest | It has no values, but the first and last key of every table that there has been. Its `LOG` has only warnings, and no keys. |
+
+Snapshots for other replicas are streamed, and have no files. [The manual](../docs/disk-format.md#erasure) says how each place now lets go.
+
+## Options
+
+They were weighed by arithmetic, and only the winners were built.
+
+| option | verdict |
+|---|---|
+| Encrypt, and forget the key | It needs a key for each value, and the keys then have the same problem. |
+| Compact only where something was deleted | Rows are hashed. A thousand deletions touch most tables of a node, and a crawl writes over something in each within seconds. |
+| RocksDB's `periodic_compaction_seconds` | An old version goes only when it meets the newer one, which may take a period for each level. It gives no figure for a gauge either. |
+| **Go round the positions, and compact each range through all levels** | Kept. A step is about as large as the first level, since each begins by merging level 0 into that. So no step grows with the node until it is a 256th of it, and RocksDB cuts it into ordinary jobs anyway. |
+| Have the cleaner empty every value file in each round | The first plan. A retired file is freed only when the safe point passes. A backup that holds it for six hours would leave a third of all values on the disk twice, and a retention time of a week nine times. It would also keep what had died long before the snapshot. |
+| Copy a file without its dead values, and rename it | It writes the whole file for one dead value, and has to swap it under the readers. |
+| **Write zeros over the dead values** | Kept. It needs no space. A list that is synced first makes it safe against a torn write. |
+| Zero old log segments, and use them again | It writes as much as growing new ones does, and in a burst. They are deleted instead, one for each append. |
+
+The clock is the node's time of day, saved with the rows. The safe point would not do: it stands still under a snapshot, and what died before must go all the same.
+
+## The cost
+
+One round on a node with 5.7 GB, 35 million keys and 0.6 GB of dead values, with no other load, on a machine that other work kept busy. The last column
+assumes the same mix, and a round in 18 hours.
+
+| | measured | at 200 GB |
+|---|--:|--:|
+| CPU, of which a third is compaction | 160 s | 0.09 cores |
+| Read | 8.5 GB | 4.6 MB/s |
+| Written, 2.5 GB of it tables | 6.0 GB | 3.2 MB/s, beside the crawl's 15 |
+| Time, when in a hurry | 210 s | 2 hours |
+
+So a day is the default. An hour can't be held at 200 GB, and a week would save a tenth of a core. At 2 TB a round would take 20 hours, so such a node needs more than a day.
+Latency during a step has not been measured on a quiet machine.
+
+## What went wrong
+
+- **Reads could jump over a tombstone.** A deletion became one as soon as the safe point had passed it, which can be before the floor has. The eraser then took the versions below it for dead.
+  A read that was too old, and bisected over stamps, still found them, and `RowsModelTest` failed in two of four seeds. A deletion now waits for the floor.
+- **A new node saved its times only at its first step,** up to 4.5 hours after its start. One that was restarted more often would never have erased anything. The test of restarts had let
+  a day pass first. The gauge showed it, in a run that was meant for something else.
+- **The test of the manifest proved nothing.** It restarted the node, and every start writes a new manifest. It is now a test of its own, which fails without the renewal.
+
+## Limits
+
+`damaged/` stays until the node is refilled, since it may be the only copy of something. A copy of a bucket gets new stamps, so its old versions wait for another retention time.
+The gauge covers the tables and the value files. The log and the tails have none of their own.
