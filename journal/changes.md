@@ -63,6 +63,12 @@ The first version drained the stage for every round, as a scan does, and asked 2
 - A read of changes uses a lease that is there, and neither takes nor prolongs one. Otherwise one follower would have put every idle bucket's heartbeat back to ten a second. It pays a confirmation round instead.
 - The last five seconds are read beside transactions, not in the bulk queue. They are as many as the writes, and a reader that was held to a share of the time could fall behind for good.
 
+## A timestamp does not say whose it is
+
+At first a reader saved only a timestamp. A review restored a backup while the old cluster went on, and moved a reader over with its last timestamp. That was above the
+restore's, so it was told "0 changed" and kept a wrong copy. Nodes that a recovery has given up can do the same. A reader now saves a cursor, which also names the generation, as a
+chain of backups does. To mark the generation in a timestamp's low bits would have kept the plain number, but times of day and 0.2.0's timestamps have any bits there.
+
 ## Measured
 
 [The manual](../docs/changes.md#what-it-costs) has the main figures. These are from a machine that others were using too.

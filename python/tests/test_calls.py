@@ -51,6 +51,9 @@ def test_changes_lead_from_one_snapshot_to_a_later_one(store, row):
         store.transact(lambda tx: tx.delete(row, "gone"))
         with store.snapshot() as after:
             assert list(after.changes(before.timestamp(), row_prefix=row)) == [(row, "gone", None), (row, "new", b"")]
+            assert len(list(after.changes(before.cursor(), row_prefix=row))) == 2
+            with pytest.raises(lhstore.TooOldError, match="another cluster"):
+                list(after.changes(f"{before.timestamp()}@{1:016x}"))
             with pytest.raises(ValueError, match="earlier"):
                 list(before.changes(after.timestamp()))
 

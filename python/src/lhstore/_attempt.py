@@ -1,6 +1,7 @@
 """The logic of snapshots and transactions, under both the asyncio calls and the blocking ones."""
 
 import asyncio
+import re
 import time
 from collections.abc import AsyncIterator, Callable, Iterable
 from typing import Any, TypeVar
@@ -46,6 +47,20 @@ class Attempt:
         if not self._start:
             await self._read([])
         return self._start
+
+    async def cursor(self) -> str:
+        return f"{await self.start()}@{self._generation:016x}"
+
+    async def _timestamp_of(self, since: int | str) -> int:
+        if isinstance(since, int):
+            return since
+        if not re.fullmatch("[1-9][0-9]*@[0-9a-f]{16}", since):
+            raise ValueError(f"{since!r} is not a whole cursor")
+        timestamp, generation = since.split("@")
+        await self.start()
+        if int(generation, 16) != self._generation:
+            raise TooOldError(f"the cursor {since} is from another cluster, or from before a recovery")
+        return int(timestamp)
 
     async def get(self, row: Name, column: Name) -> bytes | None:
         key = encode(row), encode(column)
@@ -109,16 +124,17 @@ class Attempt:
         return pages()
 
     def change_pages(
-        self, since: int, row_prefix: Name, column_prefix: Name
+        self, since: int | str, row_prefix: Name, column_prefix: Name
     ) -> AsyncIterator[list[tuple[Any, Any, bytes | None]]]:
         """Named as in a scan. A transaction's own writes are not among them."""
         name = _naming(row_prefix, column_prefix)
-        wanted = {"since": since, "row_prefix": encode(row_prefix), "column_prefix": encode(column_prefix)}
+        wanted = {"row_prefix": encode(row_prefix), "column_prefix": encode(column_prefix)}
 
         async def pages() -> AsyncIterator[list[tuple[Any, Any, bytes | None]]]:
-            if not 0 <= since <= await self.start():
+            timestamp = await self._timestamp_of(since)
+            if not 0 <= timestamp <= await self.start():
                 raise ValueError(f"changes are read from an earlier snapshot, and {since} is none")
-            async for items in self._pages(wanted):
+            async for items in self._pages({"since": timestamp, **wanted}):
                 yield [(name(i.row), name(i.column), None if i.deleted else unpack(i.value)) for i in items]
 
         return pages()

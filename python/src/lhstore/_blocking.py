@@ -91,6 +91,10 @@ class Snapshot:
         """It sees the commits below this."""
         return self._loop.run(self._attempt.start)
 
+    def cursor(self) -> str:
+        """Its timestamp, and whose history that is in. Save it as a later snapshot's `since`."""
+        return self._loop.run(self._attempt.cursor)
+
     def get(self, row: Name, column: Name = b"") -> bytes | None:
         """None if the key is absent."""
         return self._loop.run(lambda: self._attempt.get(row, column))
@@ -115,14 +119,14 @@ class Snapshot:
 
     @overload
     def changes(
-        self, since: int, *, row_prefix: str = "", column_prefix: str = ""
+        self, since: int | str, *, row_prefix: str = "", column_prefix: str = ""
     ) -> Iterator[tuple[str, str, bytes | None]]: ...
     @overload
     def changes(
-        self, since: int, *, row_prefix: bytes = b"", column_prefix: bytes = b""
+        self, since: int | str, *, row_prefix: bytes = b"", column_prefix: bytes = b""
     ) -> Iterator[tuple[bytes, bytes, bytes | None]]: ...
     def changes(
-        self, since: int, *, row_prefix: Name = "", column_prefix: Name = ""
+        self, since: int | str, *, row_prefix: Name = "", column_prefix: Name = ""
     ) -> Iterator[tuple[Name, Name, bytes | None]]:
         """As `scan`, for the keys that were written or deleted since that snapshot. A deleted key's value is None."""
         return self._loop.items(self._attempt.change_pages(since, row_prefix, column_prefix))

@@ -71,6 +71,9 @@ class Snapshot(_Resource):
     async def timestamp(self) -> int:
         return await self._attempt.start()
 
+    async def cursor(self) -> str:
+        return await self._attempt.cursor()
+
     async def get(self, row: Name, column: Name = b"") -> bytes | None:
         return await self._attempt.get(row, column)
 
@@ -91,14 +94,14 @@ class Snapshot(_Resource):
 
     @overload
     def changes(
-        self, since: int, *, row_prefix: str = "", column_prefix: str = ""
+        self, since: int | str, *, row_prefix: str = "", column_prefix: str = ""
     ) -> AsyncIterator[tuple[str, str, bytes | None]]: ...
     @overload
     def changes(
-        self, since: int, *, row_prefix: bytes = b"", column_prefix: bytes = b""
+        self, since: int | str, *, row_prefix: bytes = b"", column_prefix: bytes = b""
     ) -> AsyncIterator[tuple[bytes, bytes, bytes | None]]: ...
     def changes(
-        self, since: int, *, row_prefix: Name = "", column_prefix: Name = ""
+        self, since: int | str, *, row_prefix: Name = "", column_prefix: Name = ""
     ) -> AsyncIterator[tuple[Name, Name, bytes | None]]:
         return _items(self._attempt.change_pages(since, row_prefix, column_prefix))
 

@@ -4,6 +4,7 @@ import io.lhstore.bench.ClusterOptions;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.cli.text.JsonLinesWriter;
 import io.lhstore.client.Change;
+import io.lhstore.client.Cursor;
 import io.lhstore.client.Key;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
@@ -14,8 +15,10 @@ import java.util.Iterator;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** {@code lhstore changes}. */
 @Command(
@@ -36,13 +39,30 @@ final class ChangesCommand implements Callable<Integer> {
     /** Each round asks every bucket, so the pause doubles up to this while nothing changes. */
     private static final long LONGEST_PAUSE_MILLIS = 400;
 
+    record Start(Moment moment, @Nullable Cursor cursor) {
+        static final class Converter implements ITypeConverter<Start> {
+            @Override
+            public Start convert(String text) {
+                if (!text.contains("@")) {
+                    return new Start(new Moment.Converter().convert(text), null);
+                }
+                try {
+                    Cursor cursor = Cursor.parse(text);
+                    return new Start(_ -> cursor.timestamp(), cursor);
+                } catch (IllegalArgumentException e) {
+                    throw new TypeConversionException(String.valueOf(e.getMessage()));
+                }
+            }
+        }
+    }
+
     @Option(
             names = "--from",
             required = true,
             paramLabel = "TS",
-            converter = Moment.Converter.class,
-            description = "The earlier snapshot: " + Moment.FORMS + ". 0 gives every key.")
-    Moment from = _ -> 0;
+            converter = Start.Converter.class,
+            description = "The earlier snapshot: the last run's cursor, " + Moment.FORMS + ". 0 gives every key.")
+    Start from = new Start(_ -> 0, null);
 
     @Option(
             names = "--to",
@@ -55,7 +75,7 @@ final class ChangesCommand implements Callable<Integer> {
     @Option(
             names = "--follow",
             description =
-                    "Go on until stopped. After each round, {\"complete\":\"TS\"} gives the --from to go on from.")
+                    "Go on until stopped. After each round, a line with \"complete\" has the cursor to go on from.")
     boolean follow;
 
     @Mixin
@@ -78,9 +98,12 @@ final class ChangesCommand implements Callable<Integer> {
         }
         try (Store store = cluster.connect();
                 JsonLinesWriter out = new JsonLinesWriter(new Stdout())) {
-            long since = from.timestamp(store);
+            long since = from.moment().timestamp(store);
             // While it is open, clean-up does not pass it.
             try (Snapshot earlier = since == 0 ? null : store.snapshotAt(since)) {
+                if (earlier != null && from.cursor() != null) {
+                    from.cursor().requireHistoryOf(earlier);
+                }
                 if (follow) {
                     follow(store, earlier, scan, out);
                 } else {
@@ -95,7 +118,9 @@ final class ChangesCommand implements Callable<Integer> {
         try (Snapshot later = to == null ? store.snapshot() : store.snapshotAt(to.timestamp(store))) {
             print(later, since, scan, out);
             out.flush();
-            System.err.printf("%,d changed, complete up to timestamp %d%n", printed, later.timestamp());
+            System.err.printf(
+                    "%,d changed, complete up to timestamp %d, cursor %s%n",
+                    printed, later.timestamp(), later.cursor());
             which.reportGaps();
         }
     }
@@ -110,7 +135,7 @@ final class ChangesCommand implements Callable<Integer> {
             try {
                 later = later == null ? store.snapshot() : later;
                 print(later, earlier == null ? 0 : earlier.timestamp(), last == null ? scan : scan.after(last), out);
-                out.writeComplete(later.timestamp());
+                out.writeComplete(later.cursor());
                 if (earlier != null) {
                     earlier.close();
                 }

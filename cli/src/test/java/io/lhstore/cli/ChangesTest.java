@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.lhstore.client.Change;
+import io.lhstore.client.Cursor;
 import io.lhstore.client.Key;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
@@ -114,6 +115,27 @@ class ChangesTest {
     }
 
     @Test
+    void aCursorIsGoodOnlyInItsOwnHistory() {
+        Cursor cursor;
+        try (Snapshot earlier = store.snapshot()) {
+            cursor = earlier.cursor();
+        }
+        put("cursor1");
+        assertThat(cli.run("changes", "--from", cursor.toString()).ok()).contains("cursor1");
+        cli.run("changes", "--from", cursor.timestamp() + "@12").fails(2, "whole cursor");
+
+        Cursor foreign = new Cursor(cursor.timestamp(), cursor.generation() + 1);
+        cli.run("changes", "--from", foreign.toString()).fails(2, "another cluster");
+        try (Snapshot later = store.snapshot()) {
+            assertThat(later.changes(Cursor.parse(cursor.toString()), Scan.all()))
+                    .hasSize(1);
+            assertThat(later.changes(Cursor.EMPTY, Scan.all().rowPrefix("cursor")))
+                    .hasSize(1);
+            assertThatThrownBy(() -> later.changes(foreign, Scan.all())).isInstanceOf(SnapshotTooOldException.class);
+        }
+    }
+
+    @Test
     void aFollowerSaysHowFarItIsComplete() throws IOException {
         put("followed1");
         Process follower = cli.process(List.of("changes", "--from", "0", "--follow", "--row-prefix", "followed"))
@@ -170,7 +192,7 @@ class ChangesTest {
             String line = lines.readLine();
             if (!line.startsWith("{\"complete\":")) {
                 changes.add(line);
-            } else if (Long.parseLong(line.replaceAll("\\D", "")) > commit) {
+            } else if (Long.parseLong(line.split("\"", -1)[3]) > commit) {
                 return changes;
             }
         }

@@ -52,6 +52,7 @@ class RecoverCommandTest {
     void emptiedDisksMakeTheClusterWaitUntilItIsRecoveredWhole() throws IOException {
         start(3);
         String before = cli.run("scan").ok();
+        String generation = cli.run("changes", "--from", "0s").err().strip().replaceFirst("(?s).*@", "@");
         assertThat(cli.run("verify").ok()).contains("200 keys");
         for (int node = 1; node <= 2; node++) {
             cluster.kill(node);
@@ -68,7 +69,12 @@ class RecoverCommandTest {
                 .contains("writes since", "Nothing was changed");
         assertThat(cli.run("status").ok()).contains("a majority is lost", "lhstore recover");
 
-        assertThat(cli.run("recover", "--lost", "1,2", "--accept-loss").ok()).contains("6 groups were rebuilt");
+        assertThat(cli.run("recover", "--lost", "1,2", "--accept-loss").ok())
+                .contains("6 groups were rebuilt", "backfill");
+        // As if the nodes that were given up had gone on, to a timestamp that the recovered cluster has reached too.
+        try (var store = cluster.builder().connect()) {
+            cli.run("changes", "--from", store.timestamp() + generation).fails(2, "before a recovery");
+        }
         assertThat(cli.run("scan").ok()).isEqualTo(before);
         try (var store = cluster.builder().connect()) {
             store.admin().awaitHealthy();

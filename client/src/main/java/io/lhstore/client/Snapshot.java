@@ -17,6 +17,9 @@ import java.util.stream.Stream;
 public interface Snapshot extends AutoCloseable {
     long timestamp();
 
+    /** What a later snapshot needs to give the {@linkplain #changes(Cursor, Scan) changes} since this one. */
+    Cursor cursor();
+
     Optional<byte[]> get(Key key);
 
     /** Reads the keys in parallel. Absent keys are left out; the others keep their order. */
@@ -60,6 +63,16 @@ public interface Snapshot extends AutoCloseable {
      * @throws IllegalArgumentException if {@code sinceTimestamp} is above this snapshot's
      */
     Stream<Change> changes(long sinceTimestamp, Scan scan);
+
+    /**
+     * The same since a saved {@link #cursor}. A timestamp alone is taken to be this cluster's, and a cursor is checked.
+     *
+     * @throws SnapshotTooOldException if it is from another cluster, or from before a recovery
+     */
+    default Stream<Change> changes(Cursor since, Scan scan) {
+        since.requireHistoryOf(this);
+        return changes(since.timestamp(), scan);
+    }
 
     @Override
     void close();

@@ -3,6 +3,7 @@ package io.lhstore.client.driver;
 import com.google.protobuf.ByteString;
 import io.lhstore.client.Change;
 import io.lhstore.client.ConflictException;
+import io.lhstore.client.Cursor;
 import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
 import io.lhstore.client.Scan;
@@ -91,6 +92,11 @@ public final class BlockingTransaction implements Transaction {
             start = driver.await(engine -> txn.start());
         }
         return start;
+    }
+
+    @Override
+    public Cursor cursor() {
+        return new Cursor(timestamp(), txn.generation());
     }
 
     @Override

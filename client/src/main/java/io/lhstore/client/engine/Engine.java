@@ -121,6 +121,7 @@ public final class Engine {
                         throw new IllegalArgumentException(
                                 "timestamp " + timestamp + " is in the future: the newest is " + fresh);
                     }
+                    snapshot.noteGeneration();
                     return snapshot;
                 })
                 .whenComplete((opened, failure) -> {

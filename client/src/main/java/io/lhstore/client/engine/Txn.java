@@ -41,6 +41,7 @@ public final class Txn {
     /** The keys of its first read, if a node took that. */
     private List<ByteString> delegated = List.of();
 
+    private long generation;
     private boolean committing;
     private boolean closed;
     /** It met a conflict or outlived its snapshot, so it did not and will not commit. */
@@ -90,7 +91,17 @@ public final class Txn {
         start = CompletableFuture.completedFuture(hold(timestamp));
     }
 
+    /** The one in which it got its start. It can read nothing in a later one. */
+    public long generation() {
+        return generation;
+    }
+
+    void noteGeneration() {
+        generation = engine.calls.cluster();
+    }
+
     private long hold(long timestamp) {
+        noteGeneration();
         if (!closed) {
             engine.oracle.hold(this, timestamp);
         }
