@@ -50,7 +50,7 @@ unshare --net ./faults.py /tmp/d handed 150 1 $BUILD    # or twins 60, outage 10
 |---|---|
 | **`expire set --after 90` meant 90 seconds**, printed nothing, and began to delete at once. The manual's example is `90d`. | Fixed in 751220b: it demands a unit. |
 | A follower that a fault has put more than a few seconds behind falls to the share of `bulk-percent`. Beside eight other readers and the backups, on a crowded machine, its rounds took 9 to 56 s for over three minutes, and about 1 s once it had caught up. | As documented. No line was wrong. |
-| With `erase-millis` at 30 s, deleted names were still in the tables 40 s after their deletion, and gone after 55 s. | The check's clock ignored that the safe point trails the retention time. It now counts from the safe point. |
+| With `erase-millis` at 30 s, some deleted names were still in the tables 30 s after the safe point had passed them, and gone after 45 s. Values went in time. | At 120 s they were gone after 45 s too, in two runs, so the delay does not grow with the setting. The check now sets 60 s and allows no delay. |
 
 One early run of `sweeps.py` is void: a node got a SIGTERM, which that scenario never sends. The machine was shared, and the sender was not found.
 

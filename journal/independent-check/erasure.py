@@ -63,7 +63,7 @@ def erase() -> None:
     due = time.monotonic() + faults.ERASE_SECONDS
     time.sleep(5)
     faults.crash(rng.choice(NODES))
-    for extra in 0, 15, 30, 60:  # The restart may cost some seconds.
+    for extra in 0, 15, 30, 60:  # The later ones only show how late it is.
         time.sleep(max(0, due + extra - time.monotonic()))
         found = search()
         dead = {key: n for key, n in found.items() if key[0] not in ("live", "name live", "name overwritten")}
@@ -72,7 +72,7 @@ def erase() -> None:
             break
     cli("delete", "--row-prefix", "erase/")
     assert any(kind == "live" for kind, _ in found), "the search is blind"
-    assert not dead and extra <= 15, "dead values were left"
+    assert not dead and extra == 0, "dead values were left"
 
 
 faults.main(faults.set_up, erase, faults.closing_checks)

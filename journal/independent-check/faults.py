@@ -34,7 +34,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 folder, scenario, seconds, seed, new = Path(sys.argv[1]), sys.argv[2], int(sys.argv[3]), int(sys.argv[4]), sys.argv[5]
 old = sys.argv[6] if len(sys.argv) > 6 else new
-RETENTION, ERASE_SECONDS = 10, 30
+RETENTION, ERASE_SECONDS = 10, 60 if scenario == "erasure" else 30
 MEMORY = os.environ.get("MEMORY", "512MiB").split(",")
 JOBS = "mix=6 read=3 list=1 grow=1 churn=2 die=1 big=1 same=3 peek=2".split()
 HANDED = "handed=16 glance=2 race=2 hot=4 aged=1".split()
