@@ -39,9 +39,10 @@ final class CatchUp {
      * @param groupsLagging those of this node that lag on that one, and share the least rate
      */
     void beat(boolean behind, long takenBytes, long lackingBytes, int groupsLagging, long now, Tuning tuning) {
-        // Nothing is saved up, and nothing is owed: even the largest entry goes within a heartbeat.
-        sendable =
-                Math.max(1, tuning.catchUpBytesPerSecond() * tuning.heartbeatMillis() / 1000 / groupsLagging - earned);
+        // What was earned just before the beat could not be spent yet. Nothing else is saved up, and nothing is owed:
+        // even the largest entry goes within a heartbeat.
+        long least = tuning.catchUpBytesPerSecond() * tuning.heartbeatMillis() / 1000 / groupsLagging;
+        sendable = Math.max(1, least - earned) + Math.clamp(sendable, 0, earned);
         earned = 0;
 
         if (!behind || behindSince == 0) {
