@@ -29,7 +29,7 @@ final class Excuses {
 
     Excuses(Layout layout, Settings settings) {
         this.layout = layout;
-        windowMillis = settings.get(Setting.REPAIR_MILLIS);
+        windowMillis = Math.max(settings.get(Setting.REPAIR_MILLIS), settings.get(Setting.DOWN_MILLIS));
         excusal = layout.excused().excusal();
     }
 
