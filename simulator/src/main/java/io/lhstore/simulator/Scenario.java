@@ -75,7 +75,7 @@ record Scenario(
                 initialBuckets,
                 Math.max(1, finalBytes / (large ? dice.scaled(80, 300) : dice.scaled(2, 14))),
                 dice.oneOf(0, 300, 1500, 5000, 600_000),
-                drawSettings(dice, faults, large),
+                drawSettings(dice, faults, large || (observed && length > 1)),
                 rows,
                 dice.between(2, 6),
                 dice.between(4, 16) * SECOND * length,
@@ -152,7 +152,7 @@ record Scenario(
         return faults;
     }
 
-    private static Settings drawSettings(Dice dice, Set<Fault> faults, boolean large) {
+    private static Settings drawSettings(Dice dice, Set<Fault> faults, boolean longScans) {
         int heartbeat = dice.oneOf(50, 100, 100);
         int election = heartbeat * dice.between(5, 8);
         Settings settings = Settings.DEFAULTS
@@ -174,8 +174,8 @@ record Scenario(
         settings = sometimes(dice, settings, Setting.WAIT_MILLIS, 300, 1000);
         settings = sometimes(dice, settings, Setting.CEILING_MILLIS, 100, 3000);
         settings = sometimes(dice, settings, Setting.LEASE_MILLIS, 50, 3000);
-        // The audit scans bucket by bucket, which must fit in one snapshot.
-        long scan = large ? 20_000 : 2000;
+        // The audit must fit in one snapshot. It scans bucket by bucket, and past the deleted notices that a hold keeps.
+        long scan = longScans ? 20_000 : 2000;
         settings = sometimes(dice, settings, Setting.SNAPSHOT_LIMIT_MILLIS, scan, scan + 8000);
         settings = sometimes(dice, settings, Setting.TAIL_BYTES, 1, 20_000);
         settings = sometimes(dice, settings, Setting.TAIL_DISK_BYTES, 1, 100_000);
