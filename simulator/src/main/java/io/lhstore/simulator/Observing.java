@@ -19,7 +19,9 @@ import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.core.settings.Setting;
 import io.lhstore.simulator.world.Dice;
+import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Violation;
 import io.lhstore.simulator.world.World;
 import java.util.ArrayList;
@@ -107,8 +109,18 @@ final class Observing {
                 .sum();
     }
 
-    /** Once they are idle, and the rows show all that was committed. */
+    /** The rows lag behind the commits, and a lone replica has no other to be compared with. */
+    private void awaitRows() {
+        world.run(2 * scenario.settings().get(Setting.TICK_MILLIS) * World.MILLI);
+        List<Host> writing = new ArrayList<>(cluster.running());
+        cluster.running().forEach(host -> host.afterWrites(() -> writing.remove(host)));
+        world.await(
+                Simulation.PATIENCE, () -> writing.stream().anyMatch(Host::isUp) ? "rows are being written" : null);
+    }
+
+    /** Once they are idle. */
     void check() {
+        awaitRows();
         restorer.opened().forEach(opened -> check.restored(opened, _ -> true));
         world.count("observer runs checked", check.finish());
     }

@@ -326,6 +326,11 @@ public final class Host implements Wires.Endpoint {
         disk = Disk.empty();
     }
 
+    /** Once the rows show all that the node had applied by its last tick. */
+    public void afterWrites(Runnable action) {
+        Objects.requireNonNull(boot, "the node is down").lanes.afterWrites(action);
+    }
+
     /** One life of the node's process. */
     private final class Boot implements Network, Lanes.Owner {
         final Loop loop = new Loop(world, dice, hardware.loop(), this::flush);

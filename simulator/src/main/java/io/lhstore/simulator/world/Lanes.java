@@ -59,6 +59,15 @@ final class Lanes implements Workers {
         world.after(micros, () -> owner.onLoop(action));
     }
 
+    /** Once what is in the ordered lanes is done: the sync under way, the next one, and the writes that waited for them. */
+    void afterWrites(Runnable action) {
+        after(Lane.LOG, () -> after(Lane.LOG, () -> after(Lane.WRITE, action)));
+    }
+
+    private void after(Lane lane, Runnable action) {
+        run(lane, () -> action, Runnable::run);
+    }
+
     /** Work in these lanes stops, and work in the others goes on. */
     void hang(List<Lane> lanes) {
         hung = lanes;
