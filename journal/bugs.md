@@ -168,3 +168,45 @@ The successor's new term deposed the leader, but its log was now too short to wi
 
 Seed 148185 was the simulator's fault. One of its long runs left 2,500 notifications, which its workers were clearing at a steady 20 a second when two minutes were up. Long runs now get longer.
 So was seed 168405, another long one: its only bucket had 840 KB of history, which took 27 s to copy in parts of 355 bytes, and the repair and a drain needed three copies in a minute.
+
+## Snapshots that repeated, and a recovery that could not plan
+
+| seed | cause | fix |
+|---|---|---|
+| 178726 | With tails of a few bytes, the first append after each snapshot was dropped by a congested receiver. The entry was then trimmed, so snapshots repeated for ever. | The leader keeps the entries after a snapshot until its receiver has had time for them. |
+| 192997 | `recover` looked only twice for all nodes to have the newest table. While buckets moved, some node was always one version behind. | The plan waits out a table that is still spreading. |
+
+## A follower that stayed ten entries behind
+
+In seeds 197782 and 207234 a replica of the oracle was sent exactly one entry for each new one, for minutes, so it never became healthy and a move never ended. A lagging follower earns twice
+what is proposed, and each heartbeat dropped what was unspent and also took those earnings off the least rate. The oracle proposes in the very tick of its heartbeat, so it could never spend them.
+What was earned in the last period now carries over for one more. It takes a least rate as low as the group's own writing, which these seeds drew. `CatchUpTest` has the case.
+
+## Elections without a fault
+
+Seeds 206440, 218105, 235896 and 253071 all drew a tick as long as the heartbeat, 50 ms. A beat can then miss one tick by a millisecond and wait in the outbox for the next, so punctual beats
+are 150 ms apart. A punctual partner was given up after four sevenths of the election time, 142 ms. That limit is now never below the longest gap that ticks can cause. With the default
+timing (400 ms against 150) nothing changes. A heartbeat that does not drift would have been the deeper fix, but would have changed the timing of every node just before a release.
+
+## Healthy buckets that were excused
+
+Seed 204213 said that a node had left an export open. It was a new one each time: the repair delay, 204 ms, was shorter than a round of the safe point, so sound buckets were excused twice a second,
+and each excusal sends every node through all its keys. A bucket is now not excused sooner than a node counts as down.
+
+We also tried to begin the window of silence when a round opens. By our reading, a round that outlasts a window can get the buckets that answered early excused at the start of the next, which costs a needless pass and no
+wrong answer. That change failed two cases of `CleanUpFaultsTest` (482 rows against a limit of 481, and a bucket left without a quorum), which we did not trace, so it is not in.
+
+## Three more that were the simulator's fault
+
+| seed | fails with | cause |
+|---|---|---|
+| 197785, 206966 | The auditor is still waiting | Long runs with observers leave thousands of deleted notices, which a follower's hold keeps. The audit went steadily through 600 small pages at each try, and rightly ended as too old at limits of 5.1 and 3.1 s. Such runs now draw 20 s or more. |
+| 239994 | A notification was lost | It was not: the trace shows its run committed 140 ms before the check, which goes by the rows. With one replica, nothing had waited for those to be written. The check now does. |
+
+## Seeds that still fail
+
+A seed is exact for one version of the code, so these may pass today with their cause still there.
+
+| seed | what its trace shows | a wrong answer? |
+|---|---|---|
+| 250816 | `recover` lists a transaction whose primary's bucket was not lost. That sound bucket had raised its horizon to the recovery's timestamp and had no trace of the transaction, so it answered "too old". The search then found no commit, and the lock was rolled back. | No: only the report has a line too many. If the recovery's question says that the asker holds a lock, the seed passes. But here the asker was a rebuilt bucket, whose lock may have ended long ago, so that is not safe as it stands. |

@@ -11,6 +11,7 @@ import io.lhstore.client.engine.Options;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
 import io.lhstore.core.io.RowChange;
+import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
@@ -19,7 +20,6 @@ import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Request;
-import io.lhstore.core.settings.Setting;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Violation;
@@ -114,8 +114,7 @@ final class Observing {
         world.run(2 * scenario.settings().get(Setting.TICK_MILLIS) * World.MILLI);
         List<Host> writing = new ArrayList<>(cluster.running());
         cluster.running().forEach(host -> host.afterWrites(() -> writing.remove(host)));
-        world.await(
-                Simulation.PATIENCE, () -> writing.stream().anyMatch(Host::isUp) ? "rows are being written" : null);
+        world.await(Simulation.PATIENCE, () -> writing.stream().anyMatch(Host::isUp) ? "rows are being written" : null);
     }
 
     /** Once they are idle. */

@@ -174,7 +174,8 @@ record Scenario(
         settings = sometimes(dice, settings, Setting.WAIT_MILLIS, 300, 1000);
         settings = sometimes(dice, settings, Setting.CEILING_MILLIS, 100, 3000);
         settings = sometimes(dice, settings, Setting.LEASE_MILLIS, 50, 3000);
-        // The audit must fit in one snapshot. It scans bucket by bucket, and past the deleted notices that a hold keeps.
+        // The audit must fit in one snapshot. It scans bucket by bucket, and past the deleted notices that a hold
+        // keeps.
         long scan = longScans ? 20_000 : 2000;
         settings = sometimes(dice, settings, Setting.SNAPSHOT_LIMIT_MILLIS, scan, scan + 8000);
         settings = sometimes(dice, settings, Setting.TAIL_BYTES, 1, 20_000);

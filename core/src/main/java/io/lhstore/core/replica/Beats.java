@@ -151,7 +151,8 @@ final class Beats {
 
     /** A node that is often late gets the whole election time, since elections would only add to its load. */
     private boolean hasStoppedAbruptly(int node, Partner partner) {
-        // A punctual beat may wait for a tick to be made and for another to leave, and is dated by the tick before it came.
+        // A punctual beat may wait for a tick to be made and for another to leave, and is dated by the tick before it
+        // came.
         long longestGap = tuning.heartbeatMillis() * 6 / 5 + 3 * context.settings.get(Setting.TICK_MILLIS);
         return partner.heardAt - partner.lateAt > PUNCTUAL_FOR * tuning.electionMillis()
                 && context.now() - context.peers.heardAt(node) > Math.max(longestGap, tuning.electionMillis() * 4 / 7);
