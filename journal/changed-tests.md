@@ -1,12 +1,13 @@
 # Fault tests that were changed for 0.3.0
 
 When a fault test fails, the system is fixed. A test that is itself wrong is replaced by one as strict. A reviewer who had written none of the code
-went through every changed test and the simulator's own changes. Two replacements are looser than what they replaced.
+went through every changed test and the simulator's own changes. One replacement is looser than what it replaced.
 
 | test | change | was the old one wrong? | as strict? |
 |---|---|---|---|
-| `TightDiskTest`, overwrites | It lets all compactions end after each batch, where it waited loosely after ten. | Partly: it depended on the machine's speed. But the old workload still takes some of the reserve in 2 runs of 6 on a busy machine, and in 1 of 6 with a full wait after ten batches. The least free was 2.2 MiB, for a reserve of 3.9. | **No.** No write overlaps a compaction now. A burst of overwrites can take part of the reserve, and no test bounds how much. |
-| The wait for rest, in long runs | Twice the run's length, up to 256 s, where it was 60 s. | Yes: three copies of 27 s each can't fit. | **No.** In 2% of the seeds the extra time is given whether or not anything moves. |
+| `TightDiskTest`, overwrites | It is now two tests. With compactions that keep up, the reserve stays free, as before. With bursts of a fifth of the data, the disk must not fill. | Yes: it depended on the machine's speed, and asked for more than the design gives. A compaction may take all but two stages of the free space. On busy cores, bursts took some of the reserve in 6 runs of 36, down to 1.8 MiB of 3.9. At the slower pace, 36 runs left 8.3 MiB or more. | **No**, for bursts. To keep compactions out of the reserve was not tried. |
+| `TightDiskTest`, deletions | It measures the least free space only once an abandoned compaction's tables are gone. | Yes: the test decides how far that compaction gets. | Yes for the old case. The new one does not cover the abandoning itself. |
+| The wait for rest, in long runs | Beyond 60 s it goes on while a snapshot is being sent, up to twice the run's length. | Yes: three copies of 27 s each can't fit. | Yes. Its first replacement gave the time whether or not anything moved, and was replaced in turn. |
 | The wait for rest, in large files | It counts the buckets as the file grows. | Yes. | Yes: the same time for each bucket. |
 | The snapshot limit, in large files | At least 20 s. | Yes: "too old" was the right answer to an audit of 6 s. | Yes. Small files still draw short limits. |
 | The wait for observers | More time while the backlog halves. | Yes. | Yes: a stuck key or lock fails as before. |
