@@ -10,6 +10,9 @@ went through every changed test and the simulator's own changes. One replacement
 | The wait for rest, in long runs | Beyond 60 s it goes on while a snapshot is being sent, up to twice the run's length. | Yes: three copies of 27 s each can't fit. | Yes. Its first replacement gave the time whether or not anything moved, and was replaced in turn. |
 | The wait for rest, in large files | It counts the buckets as the file grows. | Yes. | Yes: the same time for each bucket. |
 | The snapshot limit, in large files | At least 20 s. | Yes: "too old" was the right answer to an audit of 6 s. | Yes. Small files still draw short limits. |
+| The same, in long runs with observers | At least 20 s. | Yes, as a test of answers. But the audit was slow because a hold of deletions keeps the observers' deleted notices, which is a cost of the product. | Yes. |
+| The observers' check | It first waits two ticks, and for the rows to be written. | Yes: it judged rows that lagged behind the commits. | Yes, but for a run that commits within that wait. |
+| `bin/upgrade-test` from 0.1.0 | It stops the refused old node itself. | Yes: that release can't understand a refusal. | Yes. Later releases must still exit. |
 | The wait for observers | More time while the backlog halves. | Yes. | Yes: a stuck key or lock fails as before. |
 | `LossCheck` | It asks the nodes whether clean-up has begun. | Yes: the operator's table lags. | Stricter: one wrong clock, or a rollback that was not in doubt, no longer excuses a loss. |
 | `HoldingBackTest` | Frames keep their order. | Yes. Of 90 samples with reordering, two were a tenth low, and one of them came many seconds after any fault. | Yes: the same limits, and TCP keeps order too. |
