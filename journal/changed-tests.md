@@ -24,3 +24,6 @@ went through every changed test and the simulator's own changes. One replacement
 
 The other changes add cases or faults, or follow a changed interface. Two of them alter a workload: the scale simulation's stores now share a processor that is
 four times as fast, and a disaster takes all of a group's replicas twice as often.
+
+The split of `TightDiskTest` was checked by somebody who did not write it. It is weaker for bursts, and no promise of the manual is dropped: the reserve is where a disk counts as full and
+writers are refused, not a bound on compactions. Both tests still demand that the disk never fills.
