@@ -205,6 +205,8 @@ public final class Replica {
         if (machine == null) {
             return;
         }
+        // A leader may have entries that it has yet to log, and a replay must meet them before this record.
+        raft.flush();
         log(LogRecord.newBuilder().setSalvage(true));
         raft.commitThrough(raft.lastIndex());
         for (LogEntry entry = raft.nextCommitted(); entry != null; entry = raft.nextCommitted()) {
