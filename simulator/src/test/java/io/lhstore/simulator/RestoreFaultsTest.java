@@ -399,6 +399,26 @@ class RestoreFaultsTest extends Script {
         assertThat(value(a, timestamp())).isEqualTo("loaded");
     }
 
+    /** In the same round, a carrier would go on from a checkpoint whose keys are lost. */
+    @Test
+    void aControlGroupThatIsSetBackToBeforeTheLoadingStartsTheRestoreOver() {
+        start(3, 1);
+        Host survivor = followers(Groups.CONTROL).getLast();
+        submit(PLAN);
+        world.run(200 * MILLI);
+        survivor.crash();
+        ClusterJob first = reach(now -> now.getRestore().getPhase() == Phase.LOADING);
+        cluster.running().forEach(Script::restartEmpty);
+        survivor.start();
+        seconds(5);
+        new Rescuer(cluster).recover();
+
+        ClusterJob second = reach(now -> now.getRestore().getPhase() == Phase.LOADING);
+        assertThat(second.getId()).isEqualTo(first.getId());
+        assertThat(second.getRound()).isGreaterThan(first.getRound());
+        assertThat(finish(second).getState()).isEqualTo(State.DONE);
+    }
+
     private RestorePlan.Builder loseBucketZero() {
         controlNodes = 3;
         replicas = 1;

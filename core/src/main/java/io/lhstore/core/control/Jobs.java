@@ -35,7 +35,7 @@ final class Jobs {
     Jobs(Layout layout, ObserverCatalog catalog, SweepPasses sweep) {
         this.sweep = sweep;
         this.layout = layout;
-        restore = new RestorePhases(catalog);
+        restore = new RestorePhases(layout, catalog);
         layout.jobs().forEach(job -> jobs.add(job.toBuilder()));
     }
 

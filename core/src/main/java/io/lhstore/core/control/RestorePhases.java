@@ -1,7 +1,9 @@
 package io.lhstore.core.control;
 
 import io.lhstore.core.runtime.PeerContext.Question;
+import io.lhstore.protocol.Generations;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RangeSet;
 import io.lhstore.protocol.Restorations;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class RestorePhases implements JobKind {
     private static final String REBUILT = "a bucket was recovered during the restore";
 
+    private final Layout layout;
     private final ObserverCatalog catalog;
     private Hearing hearing = new Hearing(0, Phase.CLOSING);
 
@@ -45,7 +48,8 @@ final class RestorePhases implements JobKind {
         }
     }
 
-    RestorePhases(ObserverCatalog catalog) {
+    RestorePhases(Layout layout, ObserverCatalog catalog) {
+        this.layout = layout;
         this.catalog = catalog;
     }
 
@@ -140,6 +144,10 @@ final class RestorePhases implements JobKind {
                 } else if (spoiled || hearing.kinds.contains(Kind.OPENED)) {
                     return REBUILT;
                 } else if (plan.getPhase() == Phase.CLOSING && allStepped) {
+                    // The lost history may have loaded in this round, and its carrier would go on from its own checkpoint.
+                    if (Generations.isReplaced(job.getRound(), layout.version())) {
+                        return "the control group was recovered during the restore";
+                    }
                     beginLoading(job, ask);
                 }
             }
