@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.engine.Engine;
+import io.lhstore.client.engine.Options;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.HoldOrder;
@@ -189,6 +190,8 @@ final class Mirror {
     }
 
     private CompletableFuture<Response> call(Request.Builder request) {
-        return client.engine.call(null, request.build(), TimeUnit.SECONDS.toMillis(10));
+        // A restore keeps its buckets closed for as long as its carrier sleeps, and the other clients wait this long.
+        long millis = upheaval == Upheaval.RESTORE ? Options.DEFAULT.timeoutMillis() : TimeUnit.SECONDS.toMillis(10);
+        return client.engine.call(null, request.build(), millis);
     }
 }

@@ -144,7 +144,8 @@ final class RestorePhases implements JobKind {
                 } else if (spoiled || hearing.kinds.contains(Kind.OPENED)) {
                     return REBUILT;
                 } else if (plan.getPhase() == Phase.CLOSING && allStepped) {
-                    // The lost history may have loaded in this round, and its carrier would go on from its own checkpoint.
+                    // The lost history may have loaded in this round, and its carrier would go on from its own
+                    // checkpoint.
                     if (Generations.isReplaced(job.getRound(), layout.version())) {
                         return "the control group was recovered during the restore";
                     }
