@@ -178,7 +178,7 @@ So was seed 168405, another long one: its only bucket had 840 KB of history, whi
 
 ## A follower that stayed ten entries behind
 
-In seeds 197782 and 207234 a replica of the oracle was sent exactly one entry for each new one, for minutes, so it never became healthy and a move never ended. A lagging follower earns twice
+In seeds 197782, 207234 and 257376 a replica of the oracle was sent exactly one entry for each new one, for minutes, so it never became healthy and a move never ended. A lagging follower earns twice
 what is proposed, and each heartbeat dropped what was unspent and also took those earnings off the least rate. The oracle proposes in the very tick of its heartbeat, so it could never spend them.
 What was earned in the last period now carries over for one more. It takes a least rate as low as the group's own writing, which these seeds drew. `CatchUpTest` has the case.
 
@@ -196,12 +196,24 @@ and each excusal sends every node through all its keys. A bucket is now not excu
 We also tried to begin the window of silence when a round opens. By our reading, a round that outlasts a window can get the buckets that answered early excused at the start of the next, which costs a needless pass and no
 wrong answer. That change failed two cases of `CleanUpFaultsTest` (482 rows against a limit of 481, and a bucket left without a quorum), which we did not trace, so it is not in.
 
-## Three more that were the simulator's fault
+## More that were the simulator's fault
 
 | seed | fails with | cause |
 |---|---|---|
 | 197785, 206966 | The auditor is still waiting | Long runs with observers leave thousands of deleted notices, which a follower's hold keeps. The audit went steadily through 600 small pages at each try, and rightly ended as too old at limits of 5.1 and 3.1 s. Such runs now draw 20 s or more. |
 | 239994 | A notification was lost | It was not: the trace shows its run committed 140 ms before the check, which goes by the rows. With one replica, nothing had waited for those to be written. The check now does. |
+| 278469, 285314 | The follower of changes timed out | The simulated carrier's sleeps kept a restore's buckets closed for over 10 s. In such runs the follower now waits 30 s, like the other clients. |
+
+## A log that could not be replayed
+
+In seed 268846 a node failed as it started. It had led a bucket that a recovery rebuilt, and had an entry that it had not logged yet. The salvage applied that entry, and it was logged only
+afterwards, in a record that called it applied already. The leader now logs what it has before the salvage. No scripted test has this case.
+
+## A restore that was done without its first parts
+
+Seed 286113 was a wrong answer. A node was cut off while a restore was closing the buckets, and the cluster was then recovered from that node alone. Its control group began loading in the same
+round as the lost one had, at another timestamp. The command, which had loaded five parts into the lost nodes, saw its own round and went on with the rest. The restore was reported as done.
+A round from before the control group was rebuilt now starts over where it would begin loading. `RestoreFaultsTest` has the case.
 
 ## Seeds that still fail
 
@@ -210,3 +222,9 @@ A seed is exact for one version of the code, so these may pass today with their 
 | seed | what its trace shows | a wrong answer? |
 |---|---|---|
 | 250816 | `recover` lists a transaction whose primary's bucket was not lost. That sound bucket had raised its horizon to the recovery's timestamp and had no trace of the transaction, so it answered "too old". The search then found no commit, and the lock was rolled back. | No: only the report has a line too many. If the recovery's question says that the asker holds a lock, the seed passes. But here the asker was a rebuilt bucket, whose lock may have ended long ago, so that is not safe as it stands. |
+| 262245 | Two processes were node 6, and the real one exited, calling the other a twin. An emptied node had rejoined with the table of the given-up side, and then entered the new generation. Until it got the new table, it welcomed a newcomer with the old one, under an id that the new generation had given to another. A welcome is not checked against the ids that its lineage gives up. | None was seen: the newcomer counts as an emptied disk. It costs a sound node, and takes given-up nodes that still run while others join. |
+| 282525 | After a recovery the oracle is placed on a node that has no replica, for good. The tables show one address under two ids, so it may be the case above. Not traced further. | None was seen, but the run ended before its checks. |
+| 277366 | `init` was answered before the first node had synced its table. All nodes lost power 2 ms later, and came back in no cluster. | No key had been written, but `init` had reported a success that did not last. |
+| 278827 | A node with an empty disk and a clock that ran five times too fast took its own dead start for a twin, and exited. It subtracts the silence that a peer measured from its own time, so the dead start seemed to go on. | No: an outage of one node. |
+| 272872 | As 206966, but in a short run: the audit goes steadily through 350 pages, mostly of observers' keys, and ends as too old at a limit of 3.4 s. The simulator asks too much, though it also shows what kept deletions cost a scan. | No. |
+| 259282 | A notification is said to be handled twice across a recovery. Its nine triggers and nine runs alternate. The check leaves out one trigger, which it takes for that of a spilled page, though the trace shows an ordinary run. | No: the check is wrong. |
