@@ -85,6 +85,29 @@ A node that has kept up for a while again gives its place to one that is slow no
 | `Absences`: a node that is up for 1.5 s in every 12 is repaired | after 39 s | not in 180 s |
 | `Absences`: up for 8 s in every 12; transactions over 250 ms, of 9,000 | 31 | 144 |
 
+## Three runs on a quiet machine
+
+Five nodes on 12 cores and a dead sixth, 2,000 stores, 200,000 pages, and 8 s from a node's return to the next fault, where the manual waits 30. One search found a peak of 12,883, so the load was 9,018 a second.
+Other machines of this size have held over twice that peak with five nodes, so this may be well under 70% of what the cores can do. The quiet p99 was 16 to 19 ms. None failed, and no answer was wrong.
+
+| event | the three runs | limit | |
+|---|---|---|---|
+| The oracle's node is killed: longest, ms | 260, 216, 189 | 1,000 | Met, and the goal of 300 |
+| p99 within 50 ms after, s | 1, 2, 1 | 3 | Met |
+| It is paused: longest, ms | 1,040, 1,040, 1,057 | 1,500 | Met |
+| p99 within 50 ms after, s | 2, 5, 2 | 3 | Missed once |
+| All are restarted: longest, ms | 240, 274, 137 | 250 | Missed once |
+| p99 over the quiet one | 2.7, 3.3, 2.6 | 2 | Missed |
+| The oracle's node is starved: named after, s | 4.2, 2.8, 5.9 | 5 | Missed once |
+| p99 within twice the quiet one after, s | 7, 6, 8 | 5 | Missed |
+
+The last figure is read from that run's slow seconds; the score, which wants three good seconds within the fault's ten, gave none. The starved node is named later than at 5,600 a second. We did not trace that. The suspect is
+that its peers, which coordinate, are then late too, which raises the limit. Nor was the third run's stall of 0.7 s traced, in the last two seconds of its pause.
+
+**Three other figures of that day are spoilt.** To save time we ran `split-under-locks` three times at once, and then forty nodes, in what we took for the sleeps of `stale-clients`. They overlapped, and the host was short of cores too.
+The splits' longest transactions took 709, 823 and 889 ms, against 342 to 512 in four earlier runs on a busy machine: all miss 250. The forty nodes had a p99 of 3.5 s. The stale clients, which woke beside them, did 18% of what current ones did afterwards,
+and 117, 61 and 56% in three runs on a busy machine. A loss there is neither shown nor ruled out. All three need a machine to themselves.
+
 ## 22,000 buckets on a node
 
 Three nodes, 100 stores, 1,000 a second, and one restart. With no fault at all, 30 to 280 log lines in ten seconds were about elections, and single calls took up to 1.5 s. The buckets' numbers were 420 apart.
