@@ -27,3 +27,6 @@ four times as fast, and a disaster takes all of a group's replicas twice as ofte
 
 The split of `TightDiskTest` was checked by somebody who did not write it. It is weaker for bursts, and no promise of the manual is dropped: the reserve is where a disk counts as full and
 writers are refused, not a bound on compactions. Both tests still demand that the disk never fills.
+
+So were two later changes. The simulated follower of changes now waits 30 s in runs with a restore, and not 10. That is looser, but it is every other client's limit, and a closed
+cluster is meant to be unavailable. `bin/upgrade-test` no longer expects a 0.1.0 node that is turned away to exit, which that release never could; this one was not checked by a second reader.

@@ -110,6 +110,9 @@ A low peak flatters a run, so only the last row says much. There the delay held 
 expired. At that rate each of the 50,000 pages is rewritten every 2 s, and a transaction that waits in many queues of 30 ms holds its keys for a good part of that. So we think that what is left is contention, which
 no queue shows: conflicts make waits, and those make conflicts. Not tried: a larger data set, which would test that; a shorter `queue-millis`; and making reruns and the waits for locks count towards the delay.
 
+Three runs of the final code on a quiet machine gave 58, 59 and 63% with 2,000 stores, and 101, 106 and 103% with two. With 2,000, each run committed about 35% in its first ten seconds and climbed to about 70%.
+Contention alone would not climb like that, so the start delay probably overshoots at the start and comes down too slowly. That is not traced. Two stores were at 138, 80 and 73% of new ones' speed afterwards, which is not explained either.
+
 ## The leader balancer did not settle
 
 A node that was over 80% busy for a spell gave leaders away, and got them all back 20 s after it fell below 70%. On machines whose busy share follows their host and not their load, that never ends. In
