@@ -202,6 +202,7 @@ wrong answer. That change failed two cases of `CleanUpFaultsTest` (482 rows agai
 |---|---|---|
 | 197785, 206966 | The auditor is still waiting | Long runs with observers leave thousands of deleted notices, which a follower's hold keeps. The audit went steadily through 600 small pages at each try, and rightly ended as too old at limits of 5.1 and 3.1 s. Such runs now draw 20 s or more. |
 | 239994 | A notification was lost | It was not: the trace shows its run committed 140 ms before the check, which goes by the rows. With one replica, nothing had waited for those to be written. The check now does. |
+| 259282 | A notification was handled twice across a recovery | It was not: nine triggers and nine runs alternate. The check left out one trigger as that of a spilled page's run, though the trace shows an ordinary run of the other observer. Every run leaves a deleted page, and the check told the two kinds apart by the run's notice, which the versions left by a recovery need not include. A trigger now counts as a page's only if the page is of the same observer. |
 | 278469, 285314, 317350 | The follower of changes timed out | The simulated carrier's sleeps kept a restore's buckets closed for over 10 s. In such runs the follower now waits 30 s, like the other clients. |
 
 ## A log that could not be replayed
@@ -227,6 +228,5 @@ A seed is exact for one version of the code, so these may pass today with their 
 | 277366 | `init` was answered before the first node had synced its table. All nodes lost power 2 ms later, and came back in no cluster. | No key had been written, but `init` had reported a success that did not last. |
 | 278827 | A node with an empty disk and a clock that ran five times too fast took its own dead start for a twin, and exited. It subtracts the silence that a peer measured from its own time, so the dead start seemed to go on. | No: an outage of one node. |
 | 272872 | As 206966, but in a short run: the audit goes steadily through 350 pages, mostly of observers' keys, and ends as too old at a limit of 3.4 s. The simulator asks too much, though it also shows what kept deletions cost a scan. | No. |
-| 259282 | A notification is said to be handled twice across a recovery. Its nine triggers and nine runs alternate. The check leaves out one trigger, which it takes for that of a spilled page, though the trace shows an ordinary run. | No: the check is wrong. |
 | 317898 | Another false twin. Two peers gave silences for the dead start that were 2 s apart, and the node takes any two sightings 1.5 s apart, from whichever peers, for proof that it lives. Why one had heard it so much later is not traced. | No: an outage of one node. |
 | 316652 | As 192997, in spite of its fix: with 323 buckets and a table that kept changing, `recover` gave up its wait for every node to have the newest one. Why the table had not come to rest is not traced. | No: the command refuses before it changes anything. |

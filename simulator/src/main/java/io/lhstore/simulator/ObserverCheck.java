@@ -47,8 +47,11 @@ final class ObserverCheck {
     private final Map<ByteString, Trail> trails = new TreeMap<>(Keys.ORDER);
     private final Map<Long, Set<ByteString>> listings = new TreeMap<>();
 
-    /** The starts of transactions that brought spilled notifications back. Their triggers are no new changes. */
-    private final Set<Long> pageRuns = new HashSet<>();
+    /**
+     * The observers of the pages that a transaction deleted, by its start. Its triggers of those bring spilled notifications
+     * back, and are no new changes. One of another observer comes from an ordinary run, whose notice a recovery may have lost.
+     */
+    private final Map<Long, Set<String>> pageRuns = new TreeMap<>();
 
     private long definedBy = Long.MAX_VALUE;
 
@@ -86,7 +89,7 @@ final class ObserverCheck {
         } else if (!Notices.isPage(key)) {
             applied(key, -commit).runs.put(start, commit);
         } else if (version.value() == null) {
-            pageRuns.add(start);
+            pageRuns.computeIfAbsent(start, _ -> new HashSet<>()).add(Notices.observer(key));
         }
     }
 
@@ -109,12 +112,12 @@ final class ObserverCheck {
 
     private void forEachTrail(Judge judge) {
         // Every run leaves a deleted page in the ledger.
-        trails.values().forEach(trail -> pageRuns.removeAll(trail.runs.keySet()));
+        trails.values().forEach(trail -> trail.runs.keySet().forEach(pageRuns::remove));
         trails.forEach((notice, trail) -> {
             String name = Notices.observer(notice) + " of " + FrameText.key(Notices.subject(notice));
             NavigableSet<Long> changes = new TreeSet<>(trail.writes);
             trail.triggers.forEach((commit, start) -> {
-                if (!pageRuns.contains(start)) {
+                if (!pageRuns.getOrDefault(start, Set.of()).contains(Notices.observer(notice))) {
                     changes.add(commit);
                 }
             });
