@@ -3,6 +3,27 @@
 A model that wrote none of the system checked 0.3.0 from outside, through the public clients and commands, and judged by the manual.
 [Five checks](earlier-checks.md) came before this one, and [recovery](independent-check/recovery/README.md) had its own. New since then are changes, sweeps, chains of backups and erasure.
 
+## Result
+
+On 74999ba no run gave a wrong answer, or lost a commit or a notification: 260,004 commits, and 4,818,810 values and absences. **`outage` missed its limit for clean-up by a second.**
+Four or five runs shared a machine with a load average of up to 85, so they say nothing about speed.
+
+| run | faults | commits | values and absences | result |
+|---|--:|--:|--:|---|
+| `changes` | 20 | 64,563 | 2,067,177 | Passed, with 268 lists of 748,969 changes, the follower and the chain. |
+| `sweeps` | 6 | 21,668 | 175,074 | Two deletions, two rewinds, an expiry and a backfill were right, with 9,010 keys written meanwhile. The run then **failed in the script**: its stop came after the sweep had ended. |
+| The stop alone, with more keys and an earlier pause | 1 | 8,240 | 69,174 | Passed. It stopped after 4,378 of 144,000 keys. |
+| `erasure` | 3 | 4,291 | 66,239 | Passed. |
+| `all`, with Python | 13 | 35,372 | 921,099 | Passed. |
+| `handed`, with Python and the crowd | 14 | 84,970 | 954,526 | Passed. |
+| `twins` | 2 | 29,221 | 446,955 | Passed. |
+| `outage` of 10 of 32 buckets | 1 | 1,788 | 27,144 | No wrong answer, but **the safe point was only 19 s past the loss**, and over 20 are demanded. |
+| Recovery | | 9,891 | 91,422 | Passed. 2,212 acknowledged writes were lost, all as reported. |
+| `misuse.py` | | | | Passed. |
+
+Clean-up did go on in `outage`, and the same check gave 25 s on 4097cbb. The fifth check missed it too, with 18 s. Some reads waited for the lost buckets for up to a minute, and their
+snapshots probably held the safe point. That is still not proven. Each of the other tools had also passed on an earlier commit, `misuse.py` but for the first finding below.
+
 ## Method
 
 Five node processes of 512 MiB have buckets of 4 MiB, which split and move all the time, and 10 s of retention. Clients write down what they send and get. Meanwhile nodes are

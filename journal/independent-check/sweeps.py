@@ -233,14 +233,14 @@ def backfill(name: str, fault: Fault, node: int) -> None:
 
 def stop(name: str, _: Fault, node: int) -> None:
     """A node sleeps from the sweep's first change until the stop has returned."""
-    keys = Keys(name, 5 * ROWS)
+    keys = Keys(name, 12 * ROWS)
     before, command = now(), launch("delete", *keys.options)
+    keys.first_change(before, command)
+    faults.nodes[node].send_signal(signal.SIGSTOP)
     number = None
     while not number:
         number = re.search(r"^(\d+) +running", cli("sweeps"), re.MULTILINE)
         assert command.poll() is None, "the sweep ended before it could be stopped"
-    keys.first_change(before, command)
-    faults.nodes[node].send_signal(signal.SIGSTOP)
     stopped = launch("sweeps", "--stop", number[1])
     said = stopped.communicate(timeout=60)[0]
     then = keys.scan()
@@ -248,7 +248,7 @@ def stop(name: str, _: Fault, node: int) -> None:
     time.sleep(5)
     say("stop", node, said.strip(), f"; left {len(then)} of {len(keys.last)};", command.communicate(timeout=60)[0].strip()[-100:])
     assert keys.scan() == then and then.items() <= keys.written().items(), "a stopped sweep went on"
-    assert (stopped.returncode, command.returncode) in ((0, 2), (1, 0)), (stopped.returncode, command.returncode)
+    assert (stopped.returncode, command.returncode) == (0, 2), "the stop failed, or came too late to show anything"
 
 
 def die_for_long(node: int) -> None:
