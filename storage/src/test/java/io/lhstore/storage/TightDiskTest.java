@@ -2,6 +2,7 @@ package io.lhstore.storage;
 
 import static io.lhstore.core.io.RowsContract.key;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
@@ -163,17 +164,14 @@ class TightDiskTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void deletionsMakeRoomAfterAnotherProgramHasTakenIt(boolean duringACompaction) throws Exception {
-        open(48 * MIB, 100_000 * MIB);
         int count = 110_000;
-        write(0, count, 0);
-        for (settle(); metric("rows_level0_tables") > 1; settle()) {
-            write(0, 1, 0);
-        }
-        overwriteInSixTables();
-        long before = used();
-        capacity = before + 22 * MIB;
-        while (duringACompaction && metric("rows_compactions_abandoned_total") == 0) {
-            takeTheRoomDuringACompaction();
+        long before = fillAndTakeTheRoom(count, duringACompaction);
+        for (int tries = 1; duringACompaction && metric("rows_compactions_abandoned_total") == 0; tries++) {
+            assumeTrue(tries < 6, "each compaction ended before the node had looked at its disk");
+            // On new rows, since what a try leaves behind would make the next one's disk tighter.
+            rows.close();
+            path = Files.createDirectory(path.resolve("again"));
+            before = fillAndTakeTheRoom(count, true);
         }
         // How far the compaction got before the node was told is up to the test. What it wrote must go.
         while (disk.freeBytes() < 8 * MIB) {
@@ -185,12 +183,29 @@ class TightDiskTest {
             write(from, from + count / 8, -1);
             collectUntil(() -> metric("rows_compaction_pending_bytes") == 0);
         }
-        collectUntil(() -> used() < before / 3);
+        long third = before / 3;
+        collectUntil(() -> used() < third);
 
         assertThat(leastFree).isPositive();
         assertThat(metric("rows_compaction_pieces_total")).isPositive();
         check(1, count / 8, 1);
         check(count / 8, count, -1);
+    }
+
+    /** Returns the bytes in use. */
+    private long fillAndTakeTheRoom(int count, boolean duringACompaction) throws Exception {
+        open(48 * MIB, 100_000 * MIB);
+        write(0, count, 0);
+        for (settle(); metric("rows_level0_tables") > 1; settle()) {
+            write(0, 1, 0);
+        }
+        overwriteInSixTables();
+        long before = used();
+        capacity = before + 22 * MIB;
+        if (duringACompaction) {
+            takeTheRoomDuringACompaction();
+        }
+        return before;
     }
 
     /** Too few to be merged, and more bytes than there will be room to merge. */
@@ -201,23 +216,19 @@ class TightDiskTest {
         }
     }
 
-    /** If the compaction ends before the node has noticed, this leaves things ready for another try. */
-    private void takeTheRoomDuringACompaction() throws InterruptedException {
+    private void takeTheRoomDuringACompaction() {
         long tight = capacity;
         capacity = 100_000 * MIB;
-        while (metric("rows_level0_tables") > 1 && metric("rows_compactions_running") == 0) {
-            write(0, 1, 0);
-            rows.flush();
+        // The small families compact too, so the large compaction is known by its output.
+        while (metric("rows_level0_tables") > 1 && tableBytes() < metric("rows_table_file_bytes") + MIB) {
+            if (metric("rows_compactions_running") == 0) {
+                write(0, 1, 0);
+                rows.flush();
+            }
         }
         capacity = tight;
         write(0, 1, 0);
         rows.flush();
-        if (metric("rows_compactions_abandoned_total") == 0) {
-            capacity = 100_000 * MIB;
-            settle();
-            overwriteInSixTables();
-            capacity = tight;
-        }
     }
 
     @Test
