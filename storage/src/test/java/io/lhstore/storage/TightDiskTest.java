@@ -168,7 +168,7 @@ class TightDiskTest {
         long before = fillAndTakeTheRoom(count, duringACompaction);
         for (int tries = 1; duringACompaction && metric("rows_compactions_abandoned_total") == 0; tries++) {
             assumeTrue(tries < 6, "each compaction ended before the node had looked at its disk");
-            // On new rows, since what a try leaves behind would make the next one's disk tighter.
+            // On new rows: several tries on a roomy disk merge them into one table, which no small room can rewrite.
             rows.close();
             path = Files.createDirectory(path.resolve("again"));
             before = fillAndTakeTheRoom(count, true);
