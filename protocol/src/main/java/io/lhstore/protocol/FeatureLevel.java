@@ -9,7 +9,7 @@ package io.lhstore.protocol;
  */
 public final class FeatureLevel {
     /** The highest that this release supports. */
-    public static final int SUPPORTED = 3;
+    public static final int SUPPORTED = 4;
 
     private FeatureLevel() {}
 

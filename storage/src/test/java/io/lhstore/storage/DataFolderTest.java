@@ -169,15 +169,15 @@ class DataFolderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {1, 2, 3})
     void marksAnOlderFolderSoThatItsOldReleaseRefusesIt(int version) throws IOException {
         fill();
         Path format = files("FORMAT").getFirst();
         String current = Files.readString(format);
-        Files.writeString(format, current.replace("format 3", "format " + version));
+        Files.writeString(format, current.replace("format 4", "format " + version));
         Files.writeString(format.resolveSibling("FORMAT.new"), "left by a crash");
         checkContents();
-        assertThat(format).hasContent(current).content().startsWith("lhstore data format 3\n");
+        assertThat(format).hasContent(current).content().startsWith("lhstore data format 4\n");
     }
 
     private void assertRefused(String cause) {
