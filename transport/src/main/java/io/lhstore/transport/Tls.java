@@ -1,6 +1,11 @@
 package io.lhstore.transport;
 
-import io.netty.buffer.ByteBufAllocator;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import javax.net.ssl.SSLPeerUnverifiedException;
+import java.util.concurrent.Future;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.internal.logging.InternalLogger;
@@ -26,10 +31,6 @@ public final class Tls {
 
     private static final InternalLogger LOG = InternalLoggerFactory.getInstance(Tls.class);
     private static final Duration CALLER_MEMORY = Duration.ofHours(1);
-
-    /** A handshake takes milliseconds of arithmetic, and thousands of clients may connect at once. */
-    private static final Executor HANDSHAKES =
-            Executors.newFixedThreadPool(2, new DefaultThreadFactory("lhstore-handshake", true));
 
     private final Path folder;
     private Credentials credentials;
@@ -63,22 +64,44 @@ public final class Tls {
         return callers.keySet().stream().findFirst();
     }
 
-    public SslHandler connecting(ByteBufAllocator allocator) {
-        return current().connecting().newHandler(allocator, HANDSHAKES);
+    public SslHandler connecting(Channel channel) {
+        return secure(channel, current().connecting());
     }
 
-    public SslHandler accepting(ByteBufAllocator allocator) {
-        SslHandler handler = current().accepting().newHandler(allocator, HANDSHAKES);
+    public SslHandler accepting(Channel channel) {
+        SslHandler handler = secure(channel, current().accepting());
         handler.handshakeFuture().addListener(handshake -> {
             if (handshake.isSuccess()) {
-                calledWith((X509Certificate) handler.engine().getSession().getPeerCertificates()[0]);
+                calledWith(expiry(handler));
             }
         });
         return handler;
     }
 
-    private synchronized void calledWith(X509Certificate certificate) {
-        if (callers.put(certificate.getNotAfter().toInstant(), Instant.now()) == null) {
+    /** The connection ends when the other side's certificate does. */
+    private static SslHandler secure(Channel channel, SslContext context) {
+        SslHandler handler = context.newHandler(channel.alloc(), HandshakeThreads.of(channel));
+        handler.handshakeFuture().addListener(handshake -> {
+            if (handshake.isSuccess()) {
+                Duration left = Duration.between(Instant.now(), expiry(handler));
+                Future<?> end = channel.eventLoop().schedule(() -> channel.close(), left.toMillis(), MILLISECONDS);
+                channel.closeFuture().addListener(closed -> end.cancel(false));
+            }
+        });
+        return handler;
+    }
+
+    /** Of the other side's certificate. A handshake that resumes an earlier session has not looked at it. */
+    public static Instant expiry(SslHandler handler) throws SSLPeerUnverifiedException {
+        return otherSide(handler).getNotAfter().toInstant();
+    }
+
+    public static X509Certificate otherSide(SslHandler handler) throws SSLPeerUnverifiedException {
+        return (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
+    }
+
+    private synchronized void calledWith(Instant expiry) {
+        if (expiry.isAfter(Instant.now()) && callers.put(expiry, Instant.now()) == null) {
             forgetOldCallers();
         }
     }

@@ -64,7 +64,7 @@ public final class Transport {
                         tune(channel);
                         channel.closeFuture().addListener(closed -> BackgroundResolver.passOver(address.host()));
                         if (tls != null) {
-                            channel.pipeline().addLast(tls.connecting(channel.alloc()));
+                            channel.pipeline().addLast(tls.connecting(channel));
                         }
                         channel.pipeline().addLast(new FrameEncoder(), new FrameDecoder(), handler);
                     }

@@ -40,6 +40,7 @@ public final class NettyNetwork implements Network {
     private final ObjLongConsumer<Request.OperationCase> requestNanos;
     private final Traffic traffic;
     private final Seats seats;
+    private final Handshakes handshakes;
     private final LongObjectMap<Connection> connections = new LongObjectHashMap<>();
     private final Map<String, Peer> peers = new HashMap<>();
     private final SocketThreads socketThreads;
@@ -55,6 +56,7 @@ public final class NettyNetwork implements Network {
         this.requestNanos = requestNanos;
         this.traffic = new Traffic(config.bufferBytes());
         this.seats = new Seats(config.maxConnections(), Seats.openFileLimit(), traffic);
+        this.handshakes = new Handshakes(config.bufferBytes() / 2, traffic);
         loop.countClientsWith(seats::clients);
         socketThreads = new SocketThreads(
                 loop,
@@ -169,7 +171,7 @@ public final class NettyNetwork implements Network {
         channel.closeFuture().addListener(closed -> later(() -> seats.left(channel)));
         Transport.tune(channel);
         if (config.tls() != null) {
-            channel.pipeline().addLast(config.tls().accepting(channel.alloc()));
+            handshakes.begin(channel, config.tls());
         }
         channel.pipeline()
                 .addLast(new Reception(

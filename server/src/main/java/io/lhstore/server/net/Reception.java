@@ -1,5 +1,7 @@
 package io.lhstore.server.net;
 
+import io.lhstore.transport.Tls;
+import java.time.Instant;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -58,7 +60,7 @@ final class Reception extends ChannelInboundHandlerAdapter {
         Optional<Role> role = roleOf(context.pipeline().get(SslHandler.class));
         if (role.isEmpty()) {
             bytes.release();
-            refuse(context, "its certificate names no role");
+            refuse(context, "its certificate has expired, or names no role");
             return;
         }
         byte first = bytes.getByte(bytes.readerIndex());
@@ -84,9 +86,10 @@ final class Reception extends ChannelInboundHandlerAdapter {
 
     private static Optional<Role> roleOf(@Nullable SslHandler tls) {
         try {
-            return tls == null
-                    ? Optional.of(Role.NODE)
-                    : Role.of((X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
+            if (tls == null) {
+                return Optional.of(Role.NODE);
+            }
+            return Instant.now().isAfter(Tls.expiry(tls)) ? Optional.empty() : Role.of(Tls.otherSide(tls));
         } catch (SSLPeerUnverifiedException e) {
             return Optional.empty();
         }
