@@ -39,7 +39,7 @@ public enum Operation {
     CONFIGURE(Target.CONTROL, Stage.OTHER, Access.ADMIN, 2, Validation::configure),
     /** Its answer confirms all that went before it on the connection. */
     PING(Target.NODE, Stage.FINISH, Access.CLIENT, 1, Validation::none),
-    FETCH_TABLE(Target.NODE, Stage.OTHER, Access.CLIENT, 1, Validation::none),
+    FETCH_TABLE(Target.NODE, Stage.OTHER, Access.CLIENT, 1, Validation::fetchTable),
     INSPECT(Target.NODE, Stage.OTHER, Access.CLIENT, 1, Validation::none),
     TAKE_WORK(Target.NODE, Stage.OTHER, Access.CLIENT, 2, Validation::takeWork),
     COORDINATE(Target.NODE, Stage.READ, Access.CLIENT, 3, CoordinateChecks::problem),

@@ -62,6 +62,12 @@ final class Validation {
                 : null;
     }
 
+    static @Nullable String fetchTable(RequestOrBuilder request) {
+        return request.getFetchTable().getSince() < 0 || request.getFetchTable().getPage() < 0
+                ? "the table's version or page is out of range"
+                : null;
+    }
+
     static @Nullable String advanceOracle(RequestOrBuilder request) {
         return isTimestamp(request.getAdmin().getAdvanceOracle()) ? null : "not a timestamp";
     }

@@ -2,12 +2,9 @@ package io.lhstore.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import javax.net.ssl.SSLPeerUnverifiedException;
-import java.util.concurrent.Future;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.internal.logging.InternalLogger;
 import io.netty.util.internal.logging.InternalLoggerFactory;
 import java.nio.file.Path;
@@ -17,8 +14,8 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import javax.net.ssl.SSLPeerUnverifiedException;
 
 /**
  * One identity for mutual TLS, and the cluster's authority, as a folder holds them when a connection opens. Host names
@@ -79,12 +76,14 @@ public final class Tls {
     }
 
     /** The connection ends when the other side's certificate does. */
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing is left to do if closing fails.
     private static SslHandler secure(Channel channel, SslContext context) {
         SslHandler handler = context.newHandler(channel.alloc(), HandshakeThreads.of(channel));
         handler.handshakeFuture().addListener(handshake -> {
             if (handshake.isSuccess()) {
                 Duration left = Duration.between(Instant.now(), expiry(handler));
-                Future<?> end = channel.eventLoop().schedule(() -> channel.close(), left.toMillis(), MILLISECONDS);
+                Runnable close = channel::close;
+                Future<?> end = channel.eventLoop().schedule(close, left.toMillis(), MILLISECONDS);
                 channel.closeFuture().addListener(closed -> end.cancel(false));
             }
         });

@@ -287,6 +287,13 @@ public final class Node {
         if (!membership.isMember() && operation != Operation.INSPECT && operation != Operation.INIT) {
             return refusal(Code.NOT_INITIALIZED, "the node is in no cluster yet: run `lhstore init`, or check --join");
         }
+        // The dispatcher and the coordinator check their own, after the feature level.
+        boolean servedHere =
+                operation.target() == Operation.Target.NODE && !request.hasTakeWork() && !request.hasCoordinate();
+        String problem = servedHere ? operation.problem(request) : null;
+        if (problem != null) {
+            return refusal(Code.INVALID, problem);
+        }
         return switch (operation) {
             case PING -> Response.newBuilder();
             case INSPECT -> Response.newBuilder().setInfo(inspect(request.getInspect()));
@@ -294,7 +301,7 @@ public final class Node {
             case ADOPT -> succession.serve(request.getAdmin().getAdopt());
             case ERRAND -> context.surroundings.run(request.getAdmin().getErrand());
             case FETCH_TABLE -> Response.newBuilder().setTable(membership.tables.forClient(request.getFetchTable()));
-            case REBUILD_CONTROL -> rebuildControl(request);
+            case REBUILD_CONTROL -> recovery.rebuildControl(request.getAdmin().getRebuildControl());
             case TRUST ->
                 trustDisk()
                         ? Response.newBuilder()
@@ -313,13 +320,6 @@ public final class Node {
         } catch (IllegalArgumentException e) {
             return refusal(Code.INVALID, String.valueOf(e.getMessage()));
         }
-    }
-
-    private Response.Builder rebuildControl(Request request) {
-        String problem = Operation.REBUILD_CONTROL.problem(request);
-        return problem == null
-                ? recovery.rebuildControl(request.getAdmin().getRebuildControl())
-                : refusal(Code.INVALID, problem);
     }
 
     /** The groups that an emptied disk has got back count: the others may be waiting for a recovery that needs them. */
