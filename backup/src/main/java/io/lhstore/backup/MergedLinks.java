@@ -11,7 +11,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,17 +29,20 @@ final class MergedLinks implements Closeable {
 
     /**
      * @param links the newest first
-     * @param notices gets those of the newest link alone, since each link has all that were pending at its time
+     * @param notices gets those of the newest link alone, each with its file, since each link has all that were pending at its time
      */
     MergedLinks(
-            List<Errand.Read.Link> links, Function<String, Archive> places, Tally tally, Consumer<ByteString> notices) {
+            List<Errand.Read.Link> links,
+            Function<String, Archive> places,
+            Tally tally,
+            BiConsumer<Errand.Read, ByteString> notices) {
         this.tally = tally;
         for (Errand.Read.Link link : links) {
             cursors.add(new Cursor(
                     cursors.size(),
                     places.apply(link.getUrl()),
                     link.getFilesList().iterator(),
-                    cursors.isEmpty() ? notices : _ -> {}));
+                    cursors.isEmpty() ? notices : (_, _) -> {}));
         }
     }
 
@@ -78,14 +81,14 @@ final class MergedLinks implements Closeable {
         final int age;
         final Archive archive;
         final Iterator<Errand.Read> files;
-        final Consumer<ByteString> notices;
+        final BiConsumer<Errand.Read, ByteString> notices;
 
         @Nullable
         PartReader file;
 
         Response.Entry entry = Response.Entry.getDefaultInstance();
 
-        Cursor(int age, Archive archive, Iterator<Errand.Read> files, Consumer<ByteString> notices) {
+        Cursor(int age, Archive archive, Iterator<Errand.Read> files, BiConsumer<Errand.Read, ByteString> notices) {
             this.age = age;
             this.archive = archive;
             this.files = files;
@@ -96,7 +99,8 @@ final class MergedLinks implements Closeable {
         void advance() throws IOException {
             while (file != null || files.hasNext()) {
                 if (file == null) {
-                    file = PartReader.verified(archive, files.next(), tally, notices);
+                    Errand.Read read = files.next();
+                    file = PartReader.verified(archive, read, tally, notice -> notices.accept(read, notice));
                 }
                 Response.Entry next = file.next();
                 if (next != null) {

@@ -1,10 +1,13 @@
 package io.lhstore.backup;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.client.Key;
+import io.lhstore.client.Observers;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Store;
 import io.lhstore.client.driver.Driver;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RangeSet;
 import io.lhstore.protocol.wire.Errand;
@@ -35,6 +38,11 @@ final class PartLoader {
     private final RangeSet wanted = new RangeSet();
     private final Queue<Sent> sent = new ArrayDeque<>();
     private List<Response.Entry> page = new ArrayList<>();
+
+    /** Notices for buckets that serve, which were stored in one that is lost. */
+    private final List<ByteString> orphans = new ArrayList<>();
+
+    private long orphanBytes;
     private int pageKeys;
     private long pageBytes;
 
@@ -55,6 +63,7 @@ final class PartLoader {
                 }
             }
             endPage(0);
+            notifyOrphans();
         } catch (DamagedBackupException | RefusedException e) {
             // The file has changed since it was checked, so the backup must be checked again.
             store.admin()
@@ -64,10 +73,41 @@ final class PartLoader {
         }
     }
 
-    private void notice(ByteString notice) {
-        if (isWanted(notice)) {
+    /** The file's {@code load} is empty unless this part takes its {@link Strays}. */
+    private void notice(Errand.Read file, ByteString notice) {
+        Range own = PartFile.range(file.getFile());
+        long position = Keys.position(notice);
+        if (own.contains(position) ? isWanted(notice) : loads(file, position)) {
             add(Response.Entry.newBuilder().setKey(notice).build());
+        } else if (!own.contains(position) && loads(file, own.first())) {
+            orphans.add(notice);
+            orphanBytes += notice.size();
+            if (orphanBytes >= PAGE_BYTES || orphans.size() == PAGE_KEYS) {
+                notifyOrphans();
+            }
         }
+    }
+
+    private static boolean loads(Errand.Read file, long position) {
+        return file.getLoadList().stream()
+                .anyMatch(range -> new Range(range.getFirst(), range.getLast()).contains(position));
+    }
+
+    private void notifyOrphans() {
+        if (orphans.isEmpty()) {
+            return;
+        }
+        List<String> defined = store.observers().definitions().stream()
+                .map(Observers.Definition::name)
+                .toList();
+        store.transact(tx -> {
+            orphans.stream()
+                    .filter(notice -> defined.contains(Notices.observer(notice)))
+                    .forEach(notice -> tx.trigger(Notices.observer(notice), Key.decode(Notices.subject(notice))));
+            return null;
+        });
+        orphans.clear();
+        orphanBytes = 0;
     }
 
     private boolean isWanted(ByteString key) {

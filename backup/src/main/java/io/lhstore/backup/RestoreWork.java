@@ -11,9 +11,11 @@ import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.RestoreCheckpoint;
 import io.lhstore.protocol.wire.RestorePlan;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The work of a restore whose ranges are closed: every file is checked before any is loaded. */
@@ -50,21 +52,23 @@ final class RestoreWork implements Carrier.Work {
         tally.update(state -> state.clear());
 
         BitSet done = BitSet.valueOf(inherited.getDone().asReadOnlyByteBuffer());
-        List<Integer> left = IntStream.range(0, parts.size())
-                .filter(i -> !done.get(i))
-                .boxed()
-                .toList();
-        List<Dispatcher.Part> errands = left.stream()
-                .map(parts::get)
-                .map(part -> new Dispatcher.Part(
-                        part.range().first(),
-                        () -> Errand.newBuilder()
-                                .setRead(loading(chain, part, ranges).setRound(job.getRound()))))
-                .toList();
+        Strays strays = new Strays(chain.links().getFirst(), ranges);
+        List<Dispatcher.Part> all = new ArrayList<>();
+        parts.forEach(part -> all.add(errand(part, job, () -> loading(chain, part, ranges, strays))));
+        strays.otherFiles().forEach(file -> all.add(errand(file, job, () -> strays.loading(file))));
+        List<Integer> left =
+                IntStream.range(0, all.size()).filter(i -> !done.get(i)).boxed().toList();
+        List<Dispatcher.Part> errands = left.stream().map(all::get).toList();
         new Dispatcher(crew, place, tally, errands).run(results -> reach(left, results));
     }
 
-    private static Errand.Read.Builder loading(Chain chain, Contents.Part part, List<Range> ranges) {
+    private static Dispatcher.Part errand(Contents.Part part, ClusterJob job, Supplier<Errand.Read.Builder> read) {
+        return new Dispatcher.Part(
+                part.range().first(),
+                () -> Errand.newBuilder().setRead(read.get().setRound(job.getRound())));
+    }
+
+    private static Errand.Read.Builder loading(Chain chain, Contents.Part part, List<Range> ranges, Strays strays) {
         Range own = part.range();
         List<Range> wanted = ranges.stream()
                 .filter(own::overlaps)
@@ -75,6 +79,7 @@ final class RestoreWork implements Carrier.Work {
         Errand.Read.Builder read = Errand.Read.newBuilder().addAllLinks(chain.filesFor(part, wanted));
         wanted.forEach(range ->
                 read.addLoad(KeyGap.newBuilder().setFirst(range.first()).setLast(range.last())));
+        strays.assign(read, own);
         return read;
     }
 

@@ -51,8 +51,8 @@ class ChainTest {
         Chain chain = read("link4");
         List<Response.Entry> loaded = new ArrayList<>();
         for (Contents.Part part : chain.largest().contents().parts()) {
-            try (MergedLinks entries =
-                    new MergedLinks(chain.filesFor(part, List.of(part.range())), Archive::at, new Tally(), _ -> {})) {
+            try (MergedLinks entries = new MergedLinks(
+                    chain.filesFor(part, List.of(part.range())), Archive::at, new Tally(), (_, _) -> {})) {
                 for (Response.Entry entry; (entry = entries.next()) != null; ) {
                     if (part.range().contains(Keys.position(entry.getKey()))) {
                         loaded.add(entry);
