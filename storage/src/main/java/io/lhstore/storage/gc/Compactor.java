@@ -34,17 +34,20 @@ public final class Compactor implements AutoCloseable {
     private final Database database;
     private final Runnable drain;
     private final DeadRanges dead;
-    private final CompactRangeOptions options = new CompactRangeOptions()
-            // The flag exists only once it has been set, and a compaction that began without it can't be canceled.
-            .setCanceled(false)
-            .setExclusiveManualCompaction(false)
-            .setAllowWriteStall(true)
-            .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
     private final ExecutorService thread =
             Executors.newSingleThreadExecutor(ThreadPriority.BACKGROUND.threads("rows-compact"));
 
     /** Gives the time at which the next round may begin. */
     private CompletableFuture<Long> round = CompletableFuture.completedFuture(System.nanoTime());
+
+    /** Those of the compaction that is running. Guarded by this, as is {@link #closed}. */
+    private @Nullable CompactRangeOptions running;
+
+    private boolean closed;
+
+    private interface Compaction {
+        void run(CompactRangeOptions options) throws RocksDBException;
+    }
 
     public Compactor(Database database, Runnable drain, DeadRanges dead) {
         this.database = database;
@@ -66,7 +69,7 @@ public final class Compactor implements AutoCloseable {
     public CompletableFuture<Boolean> erase(@Nullable Range range) {
         return CompletableFuture.supplyAsync(
                 () -> (range == null || compact(range))
-                        && attempt(() -> database.withNewManifest(
+                        && attempt(options -> database.withNewManifest(
                                 () -> database.rocks.compactRange(database.state, null, null, options))),
                 thread);
     }
@@ -85,7 +88,7 @@ public final class Compactor implements AutoCloseable {
     private boolean compact(Range range) {
         byte[] start = Database.startOf(range);
         byte[] end = Database.after(range.last());
-        return attempt(() -> {
+        return attempt(options -> {
             database.rocks.compactRange(database.versions, start, end, options);
             database.rocks.compactRange(database.notes, start, end, options);
             if (range.equals(Range.ALL)) {
@@ -95,9 +98,9 @@ public final class Compactor implements AutoCloseable {
         });
     }
 
-    private boolean attempt(Database.Action compaction) {
+    private boolean attempt(Compaction compaction) {
         try {
-            compaction.run();
+            compaction.run(begin());
             return true;
         } catch (RocksDBException e) {
             if (Database.is(e, Status.Code.Corruption)) {
@@ -105,6 +108,26 @@ public final class Compactor implements AutoCloseable {
             }
             // Other failures, such as too little room, only put the work off; one that matters also fails writes.
             return false;
+        } finally {
+            end();
+        }
+    }
+
+    /** RocksDB abandons a compaction by setting the flag in its options, and never clears it. So each gets its own. */
+    private synchronized CompactRangeOptions begin() {
+        running = new CompactRangeOptions()
+                // The flag exists only once it has been set, and a compaction that began without it can't be canceled.
+                .setCanceled(closed)
+                .setExclusiveManualCompaction(false)
+                .setAllowWriteStall(true)
+                .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
+        return running;
+    }
+
+    private synchronized void end() {
+        if (running != null) {
+            running.close();
+            running = null;
         }
     }
 
@@ -127,8 +150,12 @@ public final class Compactor implements AutoCloseable {
 
     @Override
     public void close() {
-        options.setCanceled(true);
+        synchronized (this) {
+            closed = true;
+            if (running != null) {
+                running.setCanceled(true);
+            }
+        }
         thread.close();
-        options.close();
     }
 }

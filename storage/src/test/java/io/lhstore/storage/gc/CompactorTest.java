@@ -11,6 +11,7 @@ import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rows.DeadRanges;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +35,31 @@ class CompactorTest {
                 }
             }
             assertThat(database.metrics()).containsEntry("rows_level0_tables", 3L);
+        } finally {
+            database.close(() -> {});
+        }
+    }
+
+    @Test
+    void erasureGoesOnAfterACompactionWasAbandoned(@TempDir Path path) throws Exception {
+        Database database = new Database(path.resolve("rows"), 64 * MEMORY_BYTES, new Disk(path), true);
+        try (Compactor compactor = new Compactor(database, () -> {}, new DeadRanges())) {
+            int table = 0;
+            CompletableFuture<Boolean> step;
+            // A compaction may finish before it can be abandoned.
+            do {
+                writeTable(database, ++table);
+                writeTable(database, ++table);
+                step = compactor.erase(Range.ALL);
+                while (!step.isDone() && database.rocks.getLongProperty("rocksdb.num-running-compactions") == 0) {
+                    Thread.sleep(1);
+                }
+                database.rocks.abortAllCompactions();
+                database.rocks.resumeAllCompactions();
+            } while (step.get());
+
+            assertThat(compactor.erase(Range.ALL).get()).isTrue();
+            assertThat(database.metrics()).containsEntry("rows_level0_tables", 0L);
         } finally {
             database.close(() -> {});
         }
