@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Log;
 import io.lhstore.core.io.Rows;
+import io.lhstore.storage.log.LogEnd;
 import io.lhstore.storage.log.SegmentedLog;
 import io.lhstore.storage.os.Disk;
 import java.io.IOException;
@@ -34,6 +35,10 @@ public final class DataFolder implements AutoCloseable {
     private static final String CREATING = "creating";
     private static final String DAMAGED = "damaged";
     private static final String LOG = "log";
+    private static final String LOG_END = "LOG_END";
+
+    /** Older folders do not say where their log ends. */
+    private static final int FIRST_FORMAT_WITH_LOG_END = 4;
 
     private final Lock lock;
     private final boolean wasEmpty;
@@ -55,10 +60,13 @@ public final class DataFolder implements AutoCloseable {
         if (!Disk.exists(current.resolve(LOG))) {
             throw new DamagedException(current + " has lost its log", null);
         }
+        if (format.version() < FIRST_FORMAT_WITH_LOG_END) {
+            LogEnd.create(current.resolve(LOG_END), format.salt());
+        }
         if (format.version() < FormatFile.VERSION) {
             new FormatFile(FormatFile.VERSION, format.salt()).write(current);
         }
-        log = new SegmentedLog(current.resolve(LOG), format.salt(), disk);
+        log = new SegmentedLog(current.resolve(LOG), current.resolve(LOG_END), format.salt(), disk);
         rows = RocksRows.open(current, memoryBytes, disk);
     }
 
@@ -150,7 +158,9 @@ public final class DataFolder implements AutoCloseable {
         Disk.deleteTree(creating);
         Disk.createFolder(creating.resolve(LOG));
         RocksRows.create(creating, memoryBytes, disk);
-        new FormatFile(FormatFile.VERSION, new SecureRandom().nextLong()).write(creating);
+        long salt = new SecureRandom().nextLong();
+        LogEnd.create(creating.resolve(LOG_END), salt);
+        new FormatFile(FormatFile.VERSION, salt).write(creating);
         Files.move(creating, folder.resolve(CURRENT), ATOMIC_MOVE);
     }
 

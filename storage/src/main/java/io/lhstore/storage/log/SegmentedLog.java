@@ -1,5 +1,7 @@
 package io.lhstore.storage.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Log;
 import io.lhstore.protocol.wire.LogBatch;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The log, in segment files that are written over again once they are dropped, so that a sync has no metadata to
- * write. A file's name means nothing: its first frame says where it belongs.
+ * write. A file's name means nothing: its first frame says where it belongs. {@link LogEnd} says how far they must reach.
  */
 public final class SegmentedLog implements Log, AutoCloseable {
     private static final String SUFFIX = ".segment";
@@ -51,6 +53,7 @@ public final class SegmentedLog implements Log, AutoCloseable {
     }
 
     private final Path folder;
+    private final Path endFile;
     private final long salt;
     private final Disk disk;
     private final LongAdder bytesWritten = new LongAdder();
@@ -65,6 +68,7 @@ public final class SegmentedLog implements Log, AutoCloseable {
 
     private MemorySegment buffer = Arena.ofAuto().allocate(2 * GROWTH_BYTES, LogFrame.BLOCK);
     private @Nullable FileChannel tail;
+    private @Nullable LogEnd end;
     private long offset;
     private long last;
     private long nextName;
@@ -72,8 +76,10 @@ public final class SegmentedLog implements Log, AutoCloseable {
     /** Why appends are refused, or null. */
     private @Nullable String refusal = "has not been replayed";
 
-    public SegmentedLog(Path folder, long salt, Disk disk) {
+    /** @param endFile made by {@link LogEnd#create} */
+    public SegmentedLog(Path folder, Path endFile, long salt, Disk disk) {
         this.folder = folder;
+        this.endFile = endFile;
         this.salt = salt;
         this.disk = disk;
     }
@@ -81,6 +87,7 @@ public final class SegmentedLog implements Log, AutoCloseable {
     @Override
     public synchronized void replay(long sequence, Consumer<LogBatch> reader) {
         try {
+            end = new LogEnd(endFile, salt, disk);
             List<Segment> written = findSegments();
             // Segments that end at or before the sequence may have been partly written over.
             while (written.size() > 1 && written.get(1).first <= sequence) {
@@ -96,6 +103,11 @@ public final class SegmentedLog implements Log, AutoCloseable {
             if (last < sequence) {
                 throw damaged("ends at batch " + last + ", but the rows need batch " + sequence);
             }
+            if (last < end.sequence()) {
+                throw damaged("ends at batch " + last + ", but batch " + end.sequence() + " was acknowledged");
+            }
+            // The node will answer for all that it has replayed.
+            end.advanceTo(last);
             if (!live.isEmpty()) {
                 tail = disk.openForBlocks(live.getLast().file);
             }
@@ -206,7 +218,8 @@ public final class SegmentedLog implements Log, AutoCloseable {
             disk.syncNames(folder);
         }
         offset += span;
-        last++;
+        requireNonNull(end).advanceTo(++last);
+        bytesWritten.add(LogFrame.BLOCK);
     }
 
     private FileChannel write(MemorySegment memory, int used, int span) throws IOException {
@@ -288,7 +301,9 @@ public final class SegmentedLog implements Log, AutoCloseable {
     @Override
     public synchronized void close() throws IOException {
         refusal = "is closed";
-        closeTail();
+        try (LogEnd _ = end) {
+            closeTail();
+        }
     }
 
     private void closeTail() throws IOException {

@@ -88,6 +88,9 @@ public final class Database {
         if (!create && !Disk.exists(folder.resolve("CURRENT"))) {
             throw new DamagedException(folder.resolve("CURRENT") + " is missing", null);
         }
+        if (!create) {
+            Manifest.check(folder);
+        }
         try {
             tuning = new Tuning(memoryBytes, disk.totalBytes(), create ? 0 : Disk.bytesIn(folder));
         } catch (RocksDBException e) {

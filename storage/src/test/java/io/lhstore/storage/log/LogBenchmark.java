@@ -30,7 +30,8 @@ final class LogBenchmark {
         for (int bytes : List.of(3000, 30_000, 300_000)) {
             for (List<OpenOption> way : WAYS) {
                 Path folder = Files.createDirectory(Path.of(arguments[0]));
-                try (SegmentedLog log = new SegmentedLog(folder, 1, disk(folder, way))) {
+                LogEnd.create(folder.resolve("end"), 1);
+                try (SegmentedLog log = new SegmentedLog(folder, folder.resolve("end"), 1, disk(folder, way))) {
                     log.replay(0, _ -> {});
                     measure(log, 0, bytes);
                     System.out.println(bytes + " bytes, " + way + ": " + measure(log, APPENDS, bytes));

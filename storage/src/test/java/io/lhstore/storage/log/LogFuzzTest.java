@@ -82,7 +82,8 @@ public class LogFuzzTest {
     }
 
     private static void check(Path folder, long after) throws IOException {
-        try (SegmentedLog log = new SegmentedLog(folder, SALT, new Disk(folder))) {
+        LogEnd.create(folder.resolve("end"), SALT);
+        try (SegmentedLog log = new SegmentedLog(folder, folder.resolve("end"), SALT, new Disk(folder))) {
             List<LogBatch> replayed;
             try {
                 replayed = replay(log, after);

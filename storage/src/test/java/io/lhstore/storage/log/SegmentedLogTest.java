@@ -37,18 +37,21 @@ class SegmentedLogTest extends LogContract {
     @TempDir
     Path path;
 
+    private Path end;
     private FaultyDisk disk;
     private SegmentedLog open;
 
     @BeforeEach
-    void findDisk() throws IOException {
+    void findDisk(@TempDir Path outside) throws IOException {
+        end = outside.resolve("end");
+        LogEnd.create(end, SALT);
         disk = new FaultyDisk(path);
     }
 
     @Override
     protected Log restart() {
         close();
-        open = new SegmentedLog(path, SALT, disk);
+        open = new SegmentedLog(path, end, SALT, disk);
         return open;
     }
 
@@ -172,8 +175,11 @@ class SegmentedLogTest extends LogContract {
             kept.add(batch(dropped + kept.size() + 1, random.nextInt(300_000)));
             log.append(kept.getLast());
             Map<Path, byte[]> before = contents();
+            byte[] endBefore = Files.readAllBytes(end);
             LogBatch torn = batch(dropped + kept.size() + 1, random.nextInt(1 << random.nextInt(20)));
             log.append(torn);
+            // The mark is written only after the batch's sync, which this crash precedes.
+            Files.write(end, endBefore);
             double loss = Math.pow(random.nextDouble(), 3);
             for (Map.Entry<Path, byte[]> file : contents().entrySet()) {
                 byte[] now = file.getValue();
@@ -199,7 +205,30 @@ class SegmentedLogTest extends LogContract {
     }
 
     @Test
-    void aFlippedBitBeforeTheLastBatchIsDamage() throws IOException {
+    void aTornMarkIsNoDamageAndTheReplayMarksItsBatch() throws IOException {
+        Log log = started(List.of());
+        for (int sequence = 1; sequence <= 4; sequence++) {
+            byte[] before = Files.readAllBytes(end);
+            log.append(batch(sequence, 100));
+            FaultyDisk.flipBit(end, Arrays.mismatch(before, Files.readAllBytes(end)), 7);
+            log = restart();
+            assertThat(replay(log, 0)).isEqualTo(batches(1, sequence, 100));
+        }
+        FaultyDisk.truncate(path.resolve("0.segment"), 3 * LogFrame.BLOCK);
+        assertThatThrownBy(() -> replay(restart(), 0)).isInstanceOf(DamagedException.class);
+    }
+
+    @Test
+    void aBatchWhoseSyncFailedIsNotMarked() throws IOException {
+        Log log = started(batches(1, 2, 100));
+        disk.failNextSync.set(true);
+        assertThatThrownBy(() -> log.append(batch(3, 100))).hasMessageContaining("Input/output error");
+        FaultyDisk.truncate(path.resolve("0.segment"), 2 * LogFrame.BLOCK);
+        assertThat(replay(restart(), 0)).isEqualTo(batches(1, 2, 100));
+    }
+
+    @Test
+    void aFlippedBitInAnyBatchIsDamage() throws IOException {
         Random random = new Random(2);
         List<LogBatch> batches = batches(1, 30, 100_000);
         started(batches);
@@ -210,7 +239,7 @@ class SegmentedLogTest extends LogContract {
                 try (SegmentReader reader = new SegmentReader(file, SALT)) {
                     frame = reader.frameAt(offset);
                 }
-                if (frame == null || frame.sequence() == batches.size()) {
+                if (frame == null) {
                     break;
                 }
                 for (int within : List.of(random.nextInt(LogFrame.HEADER_BYTES), random.nextInt(used))) {
@@ -238,13 +267,14 @@ class SegmentedLogTest extends LogContract {
         // Each copy is a byte further from a block boundary, so one of them lands on it.
         ByteString copies =
                 ByteString.copyFrom(Collections.nCopies(LogFrame.BLOCK, ByteString.copyFrom(forged.array())));
-        started(List.of(
-                batch(1, 10),
-                LogBatch.newBuilder()
-                        .setSequence(2)
-                        .addRecords(LogRecord.newBuilder()
-                                .setInstalled(Snapshot.newBuilder().setState(copies)))
-                        .build()));
+        Log log = started(List.of(batch(1, 10)));
+        byte[] endBefore = Files.readAllBytes(end);
+        log.append(LogBatch.newBuilder()
+                .setSequence(2)
+                .addRecords(LogRecord.newBuilder()
+                        .setInstalled(Snapshot.newBuilder().setState(copies)))
+                .build());
+        Files.write(end, endBefore);
         FaultyDisk.overwrite(path.resolve("0.segment"), LogFrame.BLOCK, new byte[SECTOR]);
         assertThat(replay(restart(), 0)).containsExactly(batch(1, 10));
     }
