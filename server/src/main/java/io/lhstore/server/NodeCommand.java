@@ -108,18 +108,15 @@ public final class NodeCommand implements Callable<Integer> {
         System.exit(new CommandLine(new NodeCommand()).execute(arguments));
     }
 
-    /** Returns only for bad options. A running node ends its process. */
+    /** Returns only if the options can't be used. A running node ends its process. */
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // Halting cannot fail.
     public Integer call() {
         NodeConfig config;
         try {
-            if (!resolves(Address.parse(listen))) {
-                System.err.println("lhstore: cannot listen on " + listen + ": unknown host");
-                return TRY_AGAIN;
-            }
+            awaitName(Address.parse(listen));
             config = config();
-        } catch (IllegalArgumentException e) {
+        } catch (IllegalArgumentException | CannotStartYetException e) {
             return refuse(e);
         }
         if (owner != null) {
@@ -129,7 +126,7 @@ public final class NodeCommand implements Callable<Integer> {
         }
         try {
             NodeServer.run(config);
-        } catch (MisconfiguredException e) {
+        } catch (MisconfiguredException | CannotStartYetException e) {
             ProcessEnd.now(refuse(e));
         } catch (Throwable failure) {
             LoggerFactory.getLogger(NodeCommand.class).error("the node stops: {}", failure.toString(), failure);
@@ -139,22 +136,19 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     /** A machine may boot before its name server, or before its own name is entered there. */
-    private static boolean resolves(Address address) {
-        for (int second = 0; address.resolve().isUnresolved(); second++) {
-            if (second == NAME_PATIENCE_SECONDS) {
-                return false;
-            } else if (second == 0) {
+    private static void awaitName(Address address) {
+        for (int second = 0; second < NAME_PATIENCE_SECONDS && address.resolve().isUnresolved(); second++) {
+            if (second == 0) {
                 LoggerFactory.getLogger(NodeCommand.class)
                         .warn("the name {} is unknown: trying again for {} s", address.host(), NAME_PATIENCE_SECONDS);
             }
             LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
         }
-        return true;
     }
 
     private static int refuse(RuntimeException cause) {
         System.err.println("lhstore: " + cause.getMessage());
-        return ExitCode.USAGE;
+        return cause instanceof CannotStartYetException ? TRY_AGAIN : ExitCode.USAGE;
     }
 
     NodeConfig config() {
@@ -183,7 +177,7 @@ public final class NodeCommand implements Callable<Integer> {
         Address local = Address.parse(listen);
         InetSocketAddress socket = local.resolve();
         if (socket.isUnresolved()) {
-            throw new IllegalArgumentException("cannot listen on " + local + ": unknown host");
+            throw new CannotStartYetException("cannot listen on " + local + ": unknown host", null);
         }
         if (tlsFolder == null && !insecure && !socket.getAddress().isLoopbackAddress()) {
             throw new IllegalArgumentException("refusing to listen on " + local
@@ -195,15 +189,25 @@ public final class NodeCommand implements Callable<Integer> {
         if (maxConnections < 1) {
             throw new IllegalArgumentException("--max-connections must be at least 1");
         }
-        Tls tls = tlsFolder == null ? null : Tls.load(tlsFolder);
+        Tls tls = tlsFolder == null ? null : loadTls(tlsFolder);
         if (tls != null && !tls.certificate().getSubjectX500Principal().equals(Role.NODE.subject())) {
             throw new IllegalArgumentException(tlsFolder + " does not hold a node's certificate");
         }
         if (tls != null && tls.certificate().getNotAfter().toInstant().isBefore(Instant.now())) {
-            throw new IllegalArgumentException("the certificate in " + tlsFolder + " has expired");
+            // It may be renewed in a moment, or the clock may not be set yet.
+            throw new CannotStartYetException("the certificate in " + tlsFolder + " has expired", null);
         }
         Address known = advertise == null ? local : Address.parse(advertise);
         return new NetworkConfig(local, known, tls, maxConnections, budget.networkBytes());
+    }
+
+    /** The files may not be mounted yet, or be in the middle of a renewal. */
+    private static Tls loadTls(Path folder) {
+        try {
+            return Tls.load(folder);
+        } catch (IllegalArgumentException e) {
+            throw new CannotStartYetException(e.getMessage(), e);
+        }
     }
 
     private Settings settings(MemoryBudget memory, DiskBudget disk) {

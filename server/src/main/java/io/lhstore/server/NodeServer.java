@@ -21,12 +21,13 @@ import io.lhstore.server.monitor.Readings;
 import io.lhstore.server.net.NettyNetwork;
 import io.lhstore.storage.DataFolder;
 import io.lhstore.storage.os.ThreadPriority;
+import io.lhstore.storage.os.UnusableFolderException;
+import io.lhstore.storage.rocks.NativeLibrary;
 import io.lhstore.storage.spill.SpillFiles;
 import io.netty.channel.ChannelFuture;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.Map;
@@ -71,13 +72,15 @@ final class NodeServer {
             HeapPages.touchOnceInUse();
             EarlyClasses.loadInBackground();
         }
-        if (!Files.isWritable(Path.of(System.getProperty("java.io.tmpdir")))) {
-            // Netty unpacks its library for a moment, and would otherwise go on without epoll.
-            System.setProperty("io.netty.native.workdir", config.data().toString());
-        }
         while (true) {
             try {
-                new NodeServer(config, open(config)).serve();
+                DataFolder folder = open(config);
+                // Netty unpacks its library for a moment too, and would go on without epoll if that failed.
+                System.getProperties()
+                        .putIfAbsent(
+                                "io.netty.native.workdir",
+                                NativeLibrary.folderForLibraries(config.data()).toString());
+                new NodeServer(config, folder).serve();
             } catch (DamagedException damage) {
                 LOG.warn(
                         "the data is damaged ({}): moved it to {}, and starting again as an empty disk",
@@ -94,10 +97,12 @@ final class NodeServer {
                     config.memory().storageBytes(),
                     config.settings().get(Setting.DISK_RESERVE_BYTES));
         } catch (IOException e) {
-            throw new MisconfiguredException(
-                    e instanceof FileSystemException
-                            ? "cannot use the data folder: " + e
-                            : String.valueOf(e.getMessage()));
+            String message = e instanceof UnusableFolderException
+                    ? String.valueOf(e.getMessage())
+                    : "cannot use the data folder: " + (e instanceof FileSystemException ? e : e.getMessage());
+            throw e instanceof UnusableFolderException || e instanceof AccessDeniedException
+                    ? new MisconfiguredException(message)
+                    : new CannotStartYetException(message, e);
         }
     }
 
@@ -176,9 +181,11 @@ final class NodeServer {
         ChannelFuture bound = network.listen((frame, connection) -> node.receive(connection, frame), monitor::serve);
         bound.addListener(result -> loop.guard(() -> {
             if (!result.isSuccess()) {
-                throw new MisconfiguredException(
+                // The address may not be on the machine yet, or the port be that of a process which is ending.
+                throw new CannotStartYetException(
                         "cannot listen on " + config.network().listen() + ": "
-                                + String.valueOf(result.cause().getMessage()).replaceFirst(".*: ", ""));
+                                + String.valueOf(result.cause().getMessage()).replaceFirst(".*: ", ""),
+                        result.cause());
             }
             LOG.info(
                     "{} {} {} TLS, with {} MiB of memory and the data in {}",

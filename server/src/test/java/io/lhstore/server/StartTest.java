@@ -37,6 +37,8 @@ import picocli.CommandLine;
 @Timeout(180)
 class StartTest {
     private static final Key KEY = Key.of("kept");
+    private static final int NEVER_AGAIN = 2;
+    private static final int TRY_AGAIN = 3;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;
@@ -88,8 +90,8 @@ class StartTest {
             theirs.down();
             String free = theirs.address(1);
 
-            assertRefused("in use by another", ours.data(1), free);
-            assertRefused("cannot listen", folder.resolve("new"), ours.address(1));
+            assertEnds(TRY_AGAIN, "in use by another", ours.data(1), free);
+            assertEnds(TRY_AGAIN, "cannot listen", folder.resolve("new"), ours.address(1));
             assertRefused("cluster", theirs.data(1), free, "--join", ours.addresses());
             ours.kill(3);
             assertRefused("not that of the node at " + ours.address(3), theirs.data(1), ours.address(3));
@@ -101,6 +103,25 @@ class StartTest {
             Files.writeString(format, original);
 
             assertKept(theirs.up(LocalCluster.Options.forTests()));
+        }
+    }
+
+    @Test
+    void whatMayPassLetsTheNodeBeStartedAgain() throws Exception {
+        try (FreePorts ports = FreePorts.claim(1)) {
+            String address = "127.0.0.1:" + ports.first();
+            Path data = Files.createDirectory(folder.resolve("data"));
+            // A link to itself gives an error of input and output, whoever runs the test.
+            Files.createSymbolicLink(data.resolve("lhstore.lock"), data.resolve("lhstore.lock"));
+            assertEnds(TRY_AGAIN, "lhstore.lock", data, address);
+
+            Path certs = Files.createDirectory(folder.resolve("certs"));
+            String own = certs.resolve("node").toString();
+            assertEnds(TRY_AGAIN, "ca.crt", data, address, "--tls", own);
+            Certificates.create(certs, List.of(), Duration.ofHours(-1));
+            assertEnds(TRY_AGAIN, "expired", data, address, "--tls", own);
+
+            assertRefused("not an lhstore data folder", certs, address);
         }
     }
 
@@ -158,8 +179,11 @@ class StartTest {
         }
     }
 
-    @Test
-    void withNoTemporaryFolderANodeStartsAndTellsSystemd() throws Exception {
+    /** To root, /proc looks writable and takes no library, as does a folder that is full or mounted noexec. */
+    @ParameterizedTest
+    @CsvSource({"file/tmp", "/proc"})
+    void withNoTemporaryFolderANodeStartsAndTellsSystemd(String temporary) throws Exception {
+        Files.createFile(folder.resolve("file"));
         String socket = folder.resolve("notify").toString();
         CompletableFuture<String> told = new CompletableFuture<>();
         EventLoopGroup loops = Transport.newLoops(1, "systemd");
@@ -177,11 +201,7 @@ class StartTest {
         try (FreePorts ports = FreePorts.claim(1)) {
             String address = "127.0.0.1:" + ports.first();
             ProcessBuilder builder = node(folder.resolve("data"), address);
-            builder.command()
-                    .add(
-                            1,
-                            "-Djava.io.tmpdir="
-                                    + Files.createFile(folder.resolve("file")).resolve("tmp"));
+            builder.command().add(1, "-Djava.io.tmpdir=" + folder.resolve(temporary));
             builder.environment().put("NOTIFY_SOCKET", socket);
             Process node =
                     builder.redirectOutput(folder.resolve("log").toFile()).start();
@@ -244,6 +264,10 @@ class StartTest {
     }
 
     private static void assertRefused(String cause, Path data, String listen, String... more) throws Exception {
+        assertEnds(NEVER_AGAIN, cause, data, listen, more);
+    }
+
+    private static void assertEnds(int code, String cause, Path data, String listen, String... more) throws Exception {
         Process node = node(data, listen, more).start();
         try {
             assertThat(node.waitFor(Duration.ofMinutes(1))).as("the node ended").isTrue();
@@ -251,7 +275,7 @@ class StartTest {
                     .lines()
                     .toList();
             assertThat(output.getLast()).startsWith("lhstore: ").contains(cause);
-            assertThat(node.exitValue()).isEqualTo(2);
+            assertThat(node.exitValue()).isEqualTo(code);
         } finally {
             node.destroyForcibly();
         }

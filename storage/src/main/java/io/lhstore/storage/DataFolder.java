@@ -10,6 +10,7 @@ import io.lhstore.core.io.Rows;
 import io.lhstore.storage.log.LogEnd;
 import io.lhstore.storage.log.SegmentedLog;
 import io.lhstore.storage.os.Disk;
+import io.lhstore.storage.os.UnusableFolderException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -75,7 +76,8 @@ public final class DataFolder implements AutoCloseable {
      *
      * @param memoryBytes bounds the rows' caches and write buffers; all but about a tenth is outside the Java heap
      * @param reserveBytes the free space that garbage must leave alone
-     * @throws IOException with a message for the user, if the folder is in use, foreign or of an unknown format
+     * @throws UnusableFolderException with a message for the user, if the folder is foreign or of an unknown format
+     * @throws IOException if it is in use, or the disk fails
      * @throws DamagedException if its contents fail a check; see {@link #setAside}
      */
     public static DataFolder open(Path folder, long memoryBytes, long reserveBytes) throws IOException {
@@ -170,7 +172,7 @@ public final class DataFolder implements AutoCloseable {
 
         static Lock take(Path path) throws IOException {
             if (Files.exists(path) && !Files.isDirectory(path)) {
-                throw new IOException(path + " is not a folder");
+                throw new UnusableFolderException(path + " is not a folder", null);
             }
             Disk.createFolder(path);
             Path folder = path.toRealPath();
@@ -179,8 +181,8 @@ public final class DataFolder implements AutoCloseable {
                     .filter(name -> !name.equals("lost+found"))
                     .toList();
             if (!names.isEmpty() && !names.contains(LOCK) && !Files.exists(folder.resolve(CURRENT, FormatFile.NAME))) {
-                throw new IOException(
-                        folder + " is not empty and is not an lhstore data folder: it holds " + names.getFirst());
+                throw new UnusableFolderException(
+                        folder + " is not empty and is not an lhstore data folder: it holds " + names.getFirst(), null);
             }
             if (!HELD.add(folder)) {
                 throw inUse(folder);

@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.storage.os.Disk;
+import io.lhstore.storage.os.UnusableFolderException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,15 +30,18 @@ record FormatFile(int version, long salt) {
         if (format.matches()) {
             int version = Integer.parseInt(format.group(1));
             if (version > VERSION) {
-                throw new IOException(folder.getParent() + " has data format " + version
-                        + ", and this lhstore reads up to " + VERSION + ". The data was kept: run a newer lhstore.");
+                throw new UnusableFolderException(
+                        folder.getParent() + " has data format " + version + ", and this lhstore reads up to " + VERSION
+                                + ". The data was kept: run a newer lhstore.",
+                        null);
             }
             Matcher salt = SALT.matcher(format.group(2));
             if (salt.matches()) {
                 return new FormatFile(version, HexFormat.fromHexDigitsToLong(salt.group(1)));
             }
         }
-        throw new IOException(file + " has contents that this lhstore does not know. The data was kept.");
+        throw new UnusableFolderException(
+                file + " has contents that this lhstore does not know. The data was kept.", null);
     }
 
     /** In one step, and durably. */

@@ -20,6 +20,7 @@ import io.lhstore.core.io.Rows;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.os.FaultyDisk;
+import io.lhstore.storage.os.UnusableFolderException;
 import io.lhstore.storage.rocks.Database;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -182,7 +183,7 @@ class DataFolderTest {
 
     private void assertRefused(String cause) {
         assertThatThrownBy(() -> DataFolder.open(path, MEMORY_BYTES, 0))
-                .isInstanceOf(IOException.class)
+                .isInstanceOf(UnusableFolderException.class)
                 .hasMessageContaining(cause)
                 .hasMessageContaining("The data was kept");
     }

@@ -31,6 +31,9 @@ public class Disk {
     private static final long FULL_BELOW_BYTES = 1 << 20;
     private static final int PIECE_BYTES = 1 << 20;
 
+    /** ENOSPC, which a lack of inodes gives too, and EDQUOT. Neither need show in the free bytes. */
+    private static final List<String> LACKS_OF_ROOM = List.of(Libc.describe(28), Libc.describe(122));
+
     private final Path folder;
     private final FileStore store;
     private final long reserveBytes;
@@ -91,8 +94,8 @@ public class Disk {
             try {
                 return write.run();
             } catch (IOException e) {
-                // Java does not give the error's number, and space may have come back since the failure.
-                boolean full = freeBytes() < bytes + FULL_BELOW_BYTES;
+                // Some file systems report a full disk as another error, and space may have come back since.
+                boolean full = isLackOfRoom(e) || freeBytes() < bytes + FULL_BELOW_BYTES;
                 if (full) {
                     awaitSpace();
                 } else if (failedWithRoom) {
@@ -101,6 +104,11 @@ public class Disk {
                 failedWithRoom = !full;
             }
         }
+    }
+
+    /** Java and RocksDB give an error's text, but not its number. */
+    public static boolean isLackOfRoom(Exception failure) {
+        return LACKS_OF_ROOM.stream().anyMatch(String.valueOf(failure.getMessage())::contains);
     }
 
     /** Pauses a writer that found the disk full. To the node, a full disk is a hung one until there is room again. */

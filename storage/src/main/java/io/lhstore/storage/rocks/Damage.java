@@ -1,6 +1,7 @@
 package io.lhstore.storage.rocks;
 
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
@@ -18,5 +19,12 @@ final class Damage {
     static boolean isProvenBy(RocksDBException e) {
         return (Database.is(e, Status.Code.Corruption) || Database.is(e, Status.Code.IOError))
                 && LOST_OR_ALTERED.matcher(String.valueOf(e.getMessage())).find();
+    }
+
+    /** Whether RocksDB has read the files and refuses them. It also says "corruption" of one that it could not read. */
+    static boolean isLastingDoubt(RocksDBException e) {
+        return Stream.of(Status.Code.Corruption, Status.Code.NotSupported, Status.Code.InvalidArgument)
+                        .anyMatch(code -> Database.is(e, code))
+                && !String.valueOf(e.getMessage()).contains("IO error");
     }
 }

@@ -7,6 +7,7 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.os.ThreadPriority;
+import io.lhstore.storage.os.UnusableFolderException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -111,7 +112,9 @@ public final class Database {
             if (!create && Damage.isProvenBy(e)) {
                 throw damaged(e);
             }
-            throw new IOException(explain(e), e);
+            throw Damage.isLastingDoubt(e)
+                    ? new UnusableFolderException(explain(e), e)
+                    : new IOException(explain(e), e);
         }
         versions = families.get(0);
         notes = families.get(1);
@@ -337,8 +340,15 @@ public final class Database {
         return e.getStatus() != null && e.getStatus().getCode() == code;
     }
 
-    private static boolean isDiskFull(RocksDBException e) {
-        return is(e, Status.Code.IOError) && e.getStatus().getSubCode() == Status.SubCode.NoSpace;
+    /**
+     * RocksDB drops the subcode when it can't save its options, which is harmless to repeat. A table that meets a quota
+     * stops RocksDB until it is opened again, so waiting would not end.
+     */
+    static boolean isDiskFull(RocksDBException e) {
+        return is(e, Status.Code.IOError)
+                && (e.getStatus().getSubCode() == Status.SubCode.NoSpace
+                        || (String.valueOf(e.getMessage()).contains("Unable to persist options")
+                                && Disk.isLackOfRoom(e)));
     }
 
     public RuntimeException failure(RocksDBException e) {

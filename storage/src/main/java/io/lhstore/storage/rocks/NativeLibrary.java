@@ -29,6 +29,7 @@ public final class NativeLibrary {
     private static final String FOLDER_VARIABLE = "ROCKSDB_SHAREDLIB_DIR";
 
     private static boolean loaded;
+    private static boolean temporaryFolderFailed;
 
     private NativeLibrary() {}
 
@@ -40,6 +41,7 @@ public final class NativeLibrary {
         try {
             loadFrom(Files.createTempDirectory(temporaryFolder(), "lhstore-rocksdb"));
         } catch (IOException | UnsatisfiedLinkError inTemporary) {
+            temporaryFolderFailed = true;
             try {
                 loadFrom(Files.createDirectories(spareFolder));
             } catch (UnsatisfiedLinkError e) {
@@ -61,6 +63,11 @@ public final class NativeLibrary {
         } finally {
             Disk.deleteTree(unpacked);
         }
+    }
+
+    /** Where {@link #load} has shown that a library can be unpacked and run. */
+    public static synchronized Path folderForLibraries(Path dataFolder) {
+        return temporaryFolderFailed ? dataFolder : temporaryFolder();
     }
 
     private static Path temporaryFolder() {

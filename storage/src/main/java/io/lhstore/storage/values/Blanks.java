@@ -1,7 +1,5 @@
 package io.lhstore.storage.values;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.lhstore.storage.os.Disk;
@@ -51,8 +49,9 @@ public final class Blanks {
         ByteBuffer out = ByteBuffer.allocate((2 + places.size()) * Integer.BYTES);
         out.putInt(0).putInt(fileId);
         places.forEach(out::putInt);
-        try (FileChannel channel = FileChannel.open(path, CREATE, TRUNCATE_EXISTING, WRITE)) {
-            Disk.write(channel, 0, out.putInt(0, checksum(out.array())).flip());
+        out.putInt(0, checksum(out.array()));
+        disk.whenThereIsRoom(out.capacity(), () -> Files.write(path, out.array()));
+        try (FileChannel channel = FileChannel.open(path, WRITE)) {
             disk.syncData(channel);
         }
     }
