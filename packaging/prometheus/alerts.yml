@@ -31,6 +31,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "the disk of {{ $labels.instance }} does not answer"}
+      - alert: LhstoreErasureLate
+        expr: lhstore_erasure_late == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "deleted values stay too long in the files of {{ $labels.instance }}"}
       - alert: LhstoreNodeImpaired
         expr: lhstore_impaired == 1
         for: 10m

@@ -249,6 +249,11 @@ final class RocksRows implements Rows, AutoCloseable {
         database.run(() -> eraser.erase(floor, nowMillis, withinMillis, disk.spareBytes() > 0));
     }
 
+    @Override
+    public boolean isErasureLate(long nowMillis, long withinMillis) {
+        return eraser.isLate(nowMillis, withinMillis);
+    }
+
     private boolean isExported(long position) {
         synchronized (exports) {
             return exports.stream().anyMatch(export -> export.mayReadValuesAt(position));

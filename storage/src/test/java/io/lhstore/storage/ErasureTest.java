@@ -135,6 +135,25 @@ class ErasureTest {
     }
 
     @Test
+    void itIsLateOnceItHasStoodStillPastItsDeadlineAndUntilItCatchesUp() throws Exception {
+        assertThat(rows.isErasureLate(now + DAY, DAY)).isFalse();
+        assertThat(rows.isErasureLate(now + DAY + 1, DAY)).isTrue();
+        pass(2 * DAY);
+        assertThat(rows.isErasureLate(now, DAY)).isFalse();
+    }
+
+    @Test
+    void aNodeThatWasDownIsLateOnlyIfItDoesNotCatchUp() throws Exception {
+        passADay();
+        restart();
+        now += 2 * DAY;
+        assertThat(rows.isErasureLate(now, DAY)).isFalse();
+        rows.erase(now, DAY);
+        assertThat(rows.isErasureLate(now + 6 * HOUR, DAY)).isFalse();
+        assertThat(rows.isErasureLate(now + 7 * HOUR, DAY)).isTrue();
+    }
+
+    @Test
     void aDeletedKeyLeavesTheManifestToo() throws Exception {
         ByteString column = noise(SMALL);
         ByteString key = key("row", "").concat(column);

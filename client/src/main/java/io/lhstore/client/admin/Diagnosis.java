@@ -106,6 +106,8 @@ final class Diagnosis {
         observers.stream().filter(ObserverHealth::behind).forEach(observer -> problems.add(observer.problem()));
         return new Status(
                 nodes.stream().allMatch(node -> node.up() && !hasBadDisk(node.id()))
+                        && survey.infos().stream()
+                                .noneMatch(info -> info.getCondition().getErasureLate())
                         && refilling.isEmpty()
                         && closed.isEmpty()
                         && !recovering

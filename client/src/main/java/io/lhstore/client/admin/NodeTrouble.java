@@ -7,6 +7,7 @@ import io.lhstore.protocol.wire.NodeInfo;
 final class NodeTrouble {
     private static final String DISK_FULL = "disk full";
     private static final String DISK_STUCK = "disk stuck";
+    private static final String ERASURE_LATE = "erasure late";
     private static final String FLAPPING = "flapping";
     private static final String SLOW_CPU = "slow (cpu)";
     private static final String SLOW_DISK = "slow (disk)";
@@ -29,7 +30,8 @@ final class NodeTrouble {
             case SLOW_DISK -> SLOW_DISK;
             case SLOW_NETWORK -> SLOW_NETWORK;
             // Of its disk, the node's own word is newer than the table's.
-            case DISK_FULL, DISK_STUCK, UNIMPAIRED, UNRECOGNIZED -> "";
+            case DISK_FULL, DISK_STUCK, UNIMPAIRED, UNRECOGNIZED ->
+                info.getCondition().getErasureLate() ? ERASURE_LATE : "";
         };
     }
 
@@ -41,6 +43,9 @@ final class NodeTrouble {
             case DISK_STUCK ->
                 "has a disk that does not answer. Its buckets go on without it, and move to other nodes if that lasts."
                         + " Check the disk and the node's log.";
+            case ERASURE_LATE ->
+                "has missed the deadline of erasure, so deleted values may still be in its files. Check its free"
+                        + " space and its disk's load, or raise erase-millis.";
             case FLAPPING ->
                 "keeps falling silent, so it leads nothing, and its replicas move to other nodes if that lasts."
                         + " Check its log and its network.";

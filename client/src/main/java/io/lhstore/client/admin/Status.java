@@ -62,7 +62,7 @@ public record Status(
      * @param role any, control or relay
      * @param state what the placement table says: up, down or draining
      * @param up whether it answered just now
-     * @param trouble down, {@link #NO_ANSWER}, disk full, disk stuck, flapping, or slow with a cause in brackets; empty if there is none
+     * @param trouble down, {@link #NO_ANSWER}, disk full, disk stuck, erasure late, flapping, or slow with a cause in brackets; empty if there is none
      * @param replicas of buckets; for a node that is not up, as the table has them
      * @param version the release that it runs, or last ran
      */

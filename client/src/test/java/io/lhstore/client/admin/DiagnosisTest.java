@@ -127,6 +127,14 @@ class DiagnosisTest {
     }
 
     @Test
+    void lateErasureIsUnhealthy() {
+        nodes.get(2).getConditionBuilder().setErasureLate(true);
+
+        assertThat(status().healthy()).isFalse();
+        assertThat(status().nodes().get(1).trouble()).isEqualTo("erasure late");
+    }
+
+    @Test
     void workThatStandsStillIsNamedWithItsCause() {
         nodes.get(1)
                 .getConditionBuilder()

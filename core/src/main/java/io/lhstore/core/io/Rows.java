@@ -151,6 +151,11 @@ public interface Rows {
      */
     default void erase(long nowMillis, long withinMillis) {}
 
+    /** Whether {@link #erase} has missed its deadline. It never waits, so the node's thread may ask. */
+    default boolean isErasureLate(long nowMillis, long withinMillis) {
+        return false;
+    }
+
     /** Estimates the bytes of keys and values in each range, counting newest versions only. Called every second. */
     long[] sizes(List<Range> ranges);
 

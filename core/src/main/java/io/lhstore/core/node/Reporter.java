@@ -120,6 +120,7 @@ final class Reporter {
         Member self = context.layout.member(context.self());
         return Condition.newBuilder()
                 .setDiskStuck(context.disk.isStuck())
+                .setErasureLate(context.disk.isErasureLate())
                 .setImpairment(self == null ? Impairment.UNIMPAIRED : self.getImpairment())
                 .setSettling(replicas.isSettling())
                 .setControlSilent(controlSilent)

@@ -28,6 +28,7 @@ public final class DiskWatch implements Workers {
     private final Clock clock;
     private final long reserveBytes;
     private final long stallMillis;
+    private final long eraseMillis;
     private final Map<Lane, Queue> queues = new EnumMap<>(Lane.class);
     private long rowsWellAt;
     private boolean full;
@@ -40,6 +41,7 @@ public final class DiskWatch implements Workers {
         this.clock = clock;
         reserveBytes = settings.get(Setting.DISK_RESERVE_BYTES);
         stallMillis = settings.get(Setting.DISK_STALL_MILLIS);
+        eraseMillis = settings.get(Setting.ERASE_MILLIS);
         // Bulk work may take any time.
         queues.put(Lane.LOG, new Queue());
         queues.put(Lane.WRITE, new Queue());
@@ -98,6 +100,10 @@ public final class DiskWatch implements Workers {
 
     public boolean isTight() {
         return tight;
+    }
+
+    public boolean isErasureLate() {
+        return rows.isErasureLate(clock.wall(), eraseMillis);
     }
 
     public boolean isStuck() {

@@ -91,6 +91,7 @@ public final class Metrics {
         figures.put("log_retained_bytes", node.getLogBytes());
         figures.put("disk_full", node.getDiskFull() ? 1 : 0);
         figures.put("disk_stuck", node.getCondition().getDiskStuck() ? 1 : 0);
+        figures.put("erasure_late", node.getCondition().getErasureLate() ? 1 : 0);
         figures.put("impaired", node.getCondition().getImpairment() == Impairment.UNIMPAIRED ? 0 : 1);
         figures.put("settling", node.getCondition().getSettling() ? 1 : 0);
         figures.put("queue_seconds", Unit.millisToSeconds(node.getQueueMillis()));

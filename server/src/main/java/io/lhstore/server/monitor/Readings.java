@@ -19,6 +19,9 @@ public record Readings(NodeInfo node, Map<String, Long> figures) {
         if (node.getCondition().getDiskStuck()) {
             problems.add("the disk is stuck");
         }
+        if (node.getCondition().getErasureLate()) {
+            problems.add("erasure has missed its deadline");
+        }
         if (node.getCondition().getControlSilent()) {
             problems.add("no leader of the control group answers");
         }

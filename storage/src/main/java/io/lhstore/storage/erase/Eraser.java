@@ -33,6 +33,9 @@ public final class Eraser {
     private static final long LATE_BYTES_PER_CALL = 64 << 20;
     private static final int FILES_AT_ONCE = 4;
 
+    /** The least time that erasure promises to keep. */
+    private static final long LEAST_DEADLINE_MILLIS = 60_000;
+
     private final Database database;
     private final ValueLog values;
     private final VersionReader reader;
@@ -42,6 +45,10 @@ public final class Eraser {
     private final Sectors sectors;
     private volatile @Nullable Step step;
     private volatile long ageMillis;
+
+    // Unix times, both in the future until the first call.
+    private volatile long firstCallMillis = Long.MAX_VALUE;
+    private volatile long oldestMillis = Long.MAX_VALUE;
 
     public Eraser(
             Database database,
@@ -65,6 +72,12 @@ public final class Eraser {
         return ageMillis;
     }
 
+    /** It goes by the caller's clock, since calls may have stopped. A node that was down gets a step's time to catch up. */
+    public boolean isLate(long now, long withinMillis) {
+        long deadline = Math.max(withinMillis, LEAST_DEADLINE_MILLIS);
+        return now - oldestMillis > deadline && now - firstCallMillis > deadline / 4;
+    }
+
     public boolean isAtWork() {
         return step != null;
     }
@@ -74,8 +87,10 @@ public final class Eraser {
         if (sectors.notAfter(now)) {
             writer.save(State.ERASED, sectors.save());
         }
+        firstCallMillis = Math.min(firstCallMillis, now);
+        oldestMillis = sectors.oldestMillis();
         long roundMillis = withinMillis - withinMillis / 4;
-        long age = now - sectors.oldestMillis();
+        long age = now - oldestMillis;
         if (hasRoom && step == null) {
             Sectors.Span span = sectors.next(sectorsPerStep());
             if (age >= roundMillis || now - sectors.newestMillis() >= roundMillis / Sectors.COUNT * span.size()) {
@@ -88,7 +103,8 @@ public final class Eraser {
             writer.save(State.ERASED, sectors.save());
             writer.flush();
         }
-        ageMillis = now - sectors.oldestMillis();
+        oldestMillis = sectors.oldestMillis();
+        ageMillis = now - oldestMillis;
     }
 
     /** Each step first merges level 0 into the next, so it takes about as much again from the other levels. */
