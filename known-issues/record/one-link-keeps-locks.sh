@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Three nodes. The link between two of them is cut; both reach the third, and clients reach all. Every group keeps its leader
 # and a quorum. A writer dies with its locks in 32 rows. Control: no cut.
-# Right: its locks expire after 1.5 s (T4, B8), so 10 s later every row can be read within 20 s.
+# Right: its locks expire after 1.5 s, so 10 s later every row can be read within 20 s.
 if [ -z "${IN_NAMESPACE:-}" ]; then IN_NAMESPACE=1 exec unshare --net "$0" "$@"; fi
 . "$(dirname "$0")/../lib/lib.sh"
 . "$FAULTS/client-lib.sh"

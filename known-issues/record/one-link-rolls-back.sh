@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Three nodes, one fault: the link between the control group's leader and one other node is cut. Both reach the third, clients
 # reach all, the oracle serves, and every bucket keeps its leader and a quorum. Control: no cut.
-# Right: every row can be written, and no live owner is rolled back (T5, B5).
+# Right: every row can be written, and no live owner is rolled back.
 if [ -z "${IN_NAMESPACE:-}" ]; then IN_NAMESPACE=1 exec unshare --net "$0" "$@"; fi
 . "$(dirname "$0")/../lib/lib.sh"
 . "$FAULTS/client-lib.sh"

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Three nodes. The link between the oracle's leader and one other node is cut, which alone stops no write. Then the third node is
 # paused for 1.5 s. Afterwards all nodes are up, the oracle serves, and every bucket has a leader and a quorum. Control: no cut.
-# Right: every row can be written (B5, J4).
+# Right: every row can be written.
 if [ -z "${IN_NAMESPACE:-}" ]; then IN_NAMESPACE=1 exec unshare --net "$0" "$@"; fi
 . "$(dirname "$0")/../lib/lib.sh"
 . "$FAULTS/client-lib.sh"

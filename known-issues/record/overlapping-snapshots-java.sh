@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # No fault. One Java Store opens 1,000 snapshots, and then reads and closes one every 40 ms, oldest first. Control: newest first.
-# Right: no open snapshot becomes too old (O3).
+# Right: no open snapshot becomes too old.
 . "$(dirname "$0")/../lib/lib.sh"
 . "$FAULTS/client-lib.sh"
 cluster 3 --retention 5s

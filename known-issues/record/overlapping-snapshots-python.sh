@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # No fault. One Python process starts 25 transactions a second. Each reads, waits for longer than the retention time, reads
 # again and commits. So its oldest open snapshot is another one every 40 ms. Control: 3 a second.
-# Right: no open snapshot becomes too old (O3). RETENTION=60 LIFE=75 shows the same with the default retention time.
+# Right: no open snapshot becomes too old. RETENTION=60 LIFE=75 shows the same with the default retention time.
 . "$(dirname "$0")/../lib/lib.sh"
 . "$FAULTS/client-lib.sh"
 python_client

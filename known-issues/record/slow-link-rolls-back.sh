@@ -2,7 +2,7 @@
 # One ordinary condition: the client's link to the nodes carries 16 Mbit/s. Nothing is lost, and no process is paused.
 # A lone writer commits 128 pages of 64 KiB in as many rows. These 8 MiB take 4.2 s to send, of a timeout of 30 s.
 # Control: the same link and the same bytes as one value, so that no lock is waiting while they are sent.
-# Right: the live owner is not rolled back (T5), and commits.
+# Right: the live owner is not rolled back, and commits.
 if [ -z "${IN_NAMESPACE:-}" ]; then IN_NAMESPACE=1 exec unshare --net "$0" "$@"; fi
 . "$(dirname "$0")/../lib/lib.sh"
 . "$FAULTS/client-lib.sh"

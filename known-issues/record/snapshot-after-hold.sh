@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # No fault. A hold has kept a timestamp beyond the retention time. A program opens a snapshot at it, reads, releases the hold
 # and goes on reading the open snapshot. Control: it waits 2 s before it releases the hold.
-# Right: the open snapshot stays readable (O3).
+# Right: the open snapshot stays readable.
 . "$(dirname "$0")/../lib/lib.sh"
 . "$FAULTS/client-lib.sh"
 cluster 3 --retention 5s

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Four short Python programs, on a healthy node, leave a snapshot or a store to be closed as the interpreter ends: by a generator
 # that was not read to its end, or by an object's __del__. Control: each finishes its generator, or drops its object, before it ends.
-# Right: each process ends (PY2: every call keeps its timeout, which is 2 s here).
+# Right: each process ends (every call keeps its timeout, which is 2 s here).
 . "$(dirname "$0")/../lib/lib.sh"
 . "$HERE/reports-lib.sh"
 python_client

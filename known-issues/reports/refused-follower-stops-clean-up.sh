@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Retention of 2 s. A follower's cursor has become too old, and its supervisor starts it again every 5 s. Each start is refused at once.
 # Meanwhile a key is overwritten. Control: the follower is not started again.
-# Right: no snapshot or hold can read the old value, so clean-up passes it (O2, R11).
+# Right: no snapshot or hold can read the old value, so clean-up passes it.
 . "$(dirname "$0")/../lib/lib.sh"
 . "$HERE/reports-lib.sh"
 cluster 1 --replicas 1 --retention 2s

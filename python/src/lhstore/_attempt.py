@@ -3,12 +3,14 @@
 import asyncio
 import re
 import time
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import Callable, Iterable
+from functools import partial
 from typing import Any, TypeVar
 
 from lhstore._cluster import Cluster, RecoveredError, back_off, failure
 from lhstore._encoding import Key, Name, decode, encode, pack, unpack
 from lhstore._errors import ConflictError, TooOldError
+from lhstore._listing import Listing
 from lhstore._schema import OK, Message, Request
 from lhstore._turns import Turns
 from lhstore._writes import Writes
@@ -91,53 +93,56 @@ class Attempt:
                 batches += [omitted[i : i + size] for i in range(0, len(omitted), size)]
         return {name: value for name, key in keys.items() if (value := values[key]) is not None}
 
-    def list_pages(self, row: Name, prefix: Name) -> AsyncIterator[list[tuple[Any, bytes]]]:
+    def list_row(self, row: Name, prefix: Name) -> Listing[tuple[Any, bytes]]:
         """The columns have the type of `row`."""
         name = decode if isinstance(row, str) else bytes
         row, prefix = encode(row), encode(prefix)
         own = {c: v for (r, c), v in self._open_writes().values.items() if r == row and c.startswith(prefix)}
         ahead = sorted(own, reverse=True)
 
-        async def pages() -> AsyncIterator[list[tuple[Any, bytes]]]:
-            async for items in self._pages({"row": row, "column_prefix": prefix}):
-                page: dict[bytes, bytes | None] = {item.column: unpack(item.value) for item in items}
-                while ahead and items and ahead[-1] <= items[-1].column:
-                    column = ahead.pop()
-                    page[column] = own[column]
-                yield [(name(column), value) for column, value in sorted(page.items()) if value is not None]
-            yield [(name(column), value) for column in reversed(ahead) if (value := own[column]) is not None]
+        def entries(items: Message) -> Iterable[tuple[Any, bytes]]:
+            page: dict[bytes, bytes | None] = {item.column: unpack(item.value) for item in items}
+            while ahead and items and ahead[-1] <= items[-1].column:
+                column = ahead.pop()
+                page[column] = own[column]
+            return [(name(column), value) for column, value in sorted(page.items()) if value is not None]
 
-        return pages()
+        return Listing(
+            partial(self._page, {"row": row, "column_prefix": prefix}),
+            entries,
+            lambda: [(name(column), value) for column in reversed(ahead) if (value := own[column]) is not None],
+        )
 
-    def scan_pages(self, row_prefix: Name, column_prefix: Name) -> AsyncIterator[list[tuple[Any, Any, bytes]]]:
+    def scan(self, row_prefix: Name, column_prefix: Name) -> Listing[tuple[Any, Any, bytes]]:
         name = _naming(row_prefix, column_prefix)
         rows, columns = encode(row_prefix), encode(column_prefix)
         own = {
             k: v for k, v in self._open_writes().values.items() if k[0].startswith(rows) and k[1].startswith(columns)
         }
+        return Listing(
+            partial(self._page, {"row_prefix": rows, "column_prefix": columns}),
+            lambda items: [
+                (name(i.row), name(i.column), unpack(i.value)) for i in items if (i.row, i.column) not in own
+            ],
+            lambda: [(name(row), name(column), value) for (row, column), value in own.items() if value is not None],
+        )
 
-        async def pages() -> AsyncIterator[list[tuple[Any, Any, bytes]]]:
-            async for items in self._pages({"row_prefix": rows, "column_prefix": columns}):
-                yield [(name(i.row), name(i.column), unpack(i.value)) for i in items if (i.row, i.column) not in own]
-            yield [(name(row), name(column), value) for (row, column), value in own.items() if value is not None]
-
-        return pages()
-
-    def change_pages(
+    def changes(
         self, since: int | str, row_prefix: Name, column_prefix: Name
-    ) -> AsyncIterator[list[tuple[Any, Any, bytes | None]]]:
+    ) -> Listing[tuple[Any, Any, bytes | None]]:
         """Named as in a scan. A transaction's own writes are not among them."""
         name = _naming(row_prefix, column_prefix)
         wanted = {"row_prefix": encode(row_prefix), "column_prefix": encode(column_prefix)}
 
-        async def pages() -> AsyncIterator[list[tuple[Any, Any, bytes | None]]]:
+        async def fetch(resume: bytes) -> Message:
             timestamp = await self._timestamp_of(since)
             if not 0 <= timestamp <= await self.start():
                 raise ValueError(f"changes are read from an earlier snapshot, and {since} is none")
-            async for items in self._pages({"since": timestamp, **wanted}):
-                yield [(name(i.row), name(i.column), None if i.deleted else unpack(i.value)) for i in items]
+            return await self._page({"since": timestamp, **wanted}, resume)
 
-        return pages()
+        return Listing(
+            fetch, lambda items: [(name(i.row), name(i.column), None if i.deleted else unpack(i.value)) for i in items]
+        )
 
     def put(self, row: Name, column: Name, value: bytes | bytearray | memoryview) -> None:
         self._open_writes().put((encode(row), encode(column)), value)
@@ -267,15 +272,9 @@ class Attempt:
             except RecoveredError:
                 self.beaten = False
 
-    async def _pages(self, page: dict[str, Any]) -> AsyncIterator[Message]:
+    async def _page(self, page: dict[str, Any], resume: bytes) -> Message:
         await self.start()
-        request = Request(coordinate={"page": page})
-        while True:
-            response = await self._ask(request)
-            yield response.coordinated.items
-            if not response.resume:
-                return
-            request.coordinate.page.resume = response.resume
+        return await self._ask(Request(coordinate={"page": {**page, "resume": resume}}))
 
     async def _ask(self, request: Message) -> Message:
         self._open_writes()

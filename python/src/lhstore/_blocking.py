@@ -4,13 +4,14 @@ import asyncio
 import inspect
 import os
 import threading
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from functools import partial
 from typing import AnyStr, Self, TypeVar, overload
 
 from lhstore import aio
 from lhstore._attempt import Attempt, K
 from lhstore._encoding import Name
+from lhstore._listing import BlockingListing
 
 T = TypeVar("T")
 
@@ -58,10 +59,6 @@ class _LoopThread:
             # It is still running if the wait was interrupted.
             future.cancel()
 
-    def items(self, pages: AsyncIterator[list[T]]) -> Iterator[T]:
-        while (page := self.run(lambda: anext(pages, None))) is not None:
-            yield from page
-
     def stop(self, last: Callable[[], Awaitable[None]]) -> None:
         async def finish() -> None:
             await last()
@@ -107,7 +104,7 @@ class Snapshot:
 
     def list(self, row: AnyStr, prefix: Name = "") -> Iterator[tuple[AnyStr, bytes]]:
         """A row's `(column, value)` pairs in byte order, fetched page by page. Columns have the type of `row`."""
-        return self._loop.items(self._attempt.list_pages(row, prefix))
+        return BlockingListing(self._attempt.list_row(row, prefix), self._loop.run)
 
     @overload
     def scan(self, *, row_prefix: str = "", column_prefix: str = "") -> Iterator[tuple[str, str, bytes]]: ...
@@ -115,7 +112,7 @@ class Snapshot:
     def scan(self, *, row_prefix: bytes = b"", column_prefix: bytes = b"") -> Iterator[tuple[bytes, bytes, bytes]]: ...
     def scan(self, *, row_prefix: Name = "", column_prefix: Name = "") -> Iterator[tuple[Name, Name, bytes]]:
         """Each `(row, column, value)` once, in no useful order. Rows and columns are bytes if a prefix is."""
-        return self._loop.items(self._attempt.scan_pages(row_prefix, column_prefix))
+        return BlockingListing(self._attempt.scan(row_prefix, column_prefix), self._loop.run)
 
     @overload
     def changes(
@@ -129,7 +126,7 @@ class Snapshot:
         self, since: int | str, *, row_prefix: Name = "", column_prefix: Name = ""
     ) -> Iterator[tuple[Name, Name, bytes | None]]:
         """As `scan`, for the keys that were written or deleted since that snapshot. A deleted key's value is None."""
-        return self._loop.items(self._attempt.change_pages(since, row_prefix, column_prefix))
+        return BlockingListing(self._attempt.changes(since, row_prefix, column_prefix), self._loop.run)
 
     def close(self) -> None:
         if self._loop.usable:

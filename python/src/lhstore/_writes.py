@@ -10,6 +10,7 @@ _MOST_BYTES = 64 << 20
 _PRIMARY_COPIES_BYTES = 4 << 20
 _KEY_HEADER_BYTES = 10
 _STAND_IN_PREFIX = b"\xfflhprim\xff"
+_OBSERVERS_ROW = b"\xfflhnote\xff"
 
 
 class Writes:
@@ -26,11 +27,13 @@ class Writes:
         value = bytes(value)
         if len(value) > VALUE_BYTES:
             raise LimitError(f"a value has {len(value)} bytes, and the limit is {VALUE_BYTES}")
-        if len(key[0]) == 16 and key[0].startswith(_STAND_IN_PREFIX):
-            raise ValueError(f"rows of 16 bytes that begin with {_STAND_IN_PREFIX.hex(' ')} are reserved")
         self.set(key, value)
 
     def set(self, key: Key, value: bytes | None) -> None:
+        if len(key[0]) == 16 and key[0].startswith(_STAND_IN_PREFIX):
+            raise ValueError(f"rows of 16 bytes that begin with {_STAND_IN_PREFIX.hex(' ')} are reserved")
+        if key[0] == _OBSERVERS_ROW:
+            raise ValueError(f"the row {_OBSERVERS_ROW.hex(' ')} is reserved")
         size = self._bytes + len(value or b"")
         if key in self.values:
             size -= len(self.values[key] or b"")

@@ -81,7 +81,7 @@ class Snapshot(_Resource):
         return await self._attempt.get_all(keys)
 
     def list(self, row: AnyStr, prefix: Name = "") -> AsyncIterator[tuple[AnyStr, bytes]]:
-        return _items(self._attempt.list_pages(row, prefix))
+        return self._attempt.list_row(row, prefix)
 
     @overload
     def scan(self, *, row_prefix: str = "", column_prefix: str = "") -> AsyncIterator[tuple[str, str, bytes]]: ...
@@ -90,7 +90,7 @@ class Snapshot(_Resource):
         self, *, row_prefix: bytes = b"", column_prefix: bytes = b""
     ) -> AsyncIterator[tuple[bytes, bytes, bytes]]: ...
     def scan(self, *, row_prefix: Name = "", column_prefix: Name = "") -> AsyncIterator[tuple[Name, Name, bytes]]:
-        return _items(self._attempt.scan_pages(row_prefix, column_prefix))
+        return self._attempt.scan(row_prefix, column_prefix)
 
     @overload
     def changes(
@@ -103,7 +103,7 @@ class Snapshot(_Resource):
     def changes(
         self, since: int | str, *, row_prefix: Name = "", column_prefix: Name = ""
     ) -> AsyncIterator[tuple[Name, Name, bytes | None]]:
-        return _items(self._attempt.change_pages(since, row_prefix, column_prefix))
+        return self._attempt.changes(since, row_prefix, column_prefix)
 
     async def close(self) -> None:
         self._attempt.close()
@@ -170,9 +170,3 @@ class Store(_Resource):
 
     async def close(self) -> None:
         await self._cluster.close()
-
-
-async def _items(pages: AsyncIterator[Iterable[T]]) -> AsyncIterator[T]:
-    async for page in pages:
-        for item in page:
-            yield item

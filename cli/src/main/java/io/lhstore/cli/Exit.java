@@ -25,6 +25,8 @@ record Exit(int code, String message) {
     static final int BAD_INPUT = 2;
     static final int UNAVAILABLE = 3;
     static final int UNKNOWN = 4;
+    /** Says nothing of whether the work was done. */
+    static final int OTHER_FAILURE = 5;
 
     /** What a shell reports for a program whose reader went away. */
     private static final int BROKEN_PIPE = 141;
@@ -46,7 +48,7 @@ record Exit(int code, String message) {
             case CharacterCodingException _ -> new Exit(BAD_INPUT, "the input is not UTF-8");
             case IOException _ when message.equals("Broken pipe") -> new Exit(BROKEN_PIPE, "");
             case IOException _ -> new Exit(BAD_INPUT, message);
-            default -> new Exit(CHECK_FAILED, failure.toString());
+            default -> new Exit(OTHER_FAILURE, failure.toString());
         };
     }
 

@@ -81,6 +81,8 @@ public final class Main {
             String advice = "an argument is not UTF-8: give such bytes to txn as \"\\xNN\", or to put --file";
             System.exit(new Exit(Exit.BAD_INPUT, advice).report());
         }
+        // Netty wants one only to name channels, and warns on standard error if the machine has no network card.
+        System.setProperty("io.netty.machineId", "00:00:00:00:00:00");
         System.exit(commandLine(args.length == 0 ? "" : args[0]).execute(args));
     }
 

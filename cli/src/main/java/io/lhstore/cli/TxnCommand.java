@@ -14,6 +14,7 @@ import io.lhstore.protocol.Limits;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.nio.charset.CharacterCodingException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -49,9 +50,21 @@ final class TxnCommand implements Callable<Integer> {
     private final Stdout out = new Stdout();
     private @Nullable Transaction open;
     private boolean hasWrites;
+    private String lastCommit = "";
 
     @Override
     public Integer call() throws IOException {
+        try {
+            return executeAll();
+        } catch (IOException e) {
+            if (lastCommit.isEmpty() || e instanceof CharacterCodingException) {
+                throw e;
+            }
+            return new Exit(Exit.OTHER_FAILURE, e.getMessage() + "; " + lastCommit + ", and nothing after it").report();
+        }
+    }
+
+    private int executeAll() throws IOException {
         @SuppressWarnings("SystemConsoleNull") // Since Java 25 it is null again without a terminal.
         boolean typed = System.console() != null;
         BufferedReader in = new BufferedReader(new InputStreamReader(System.in, UTF_8.newDecoder()));
@@ -71,7 +84,7 @@ final class TxnCommand implements Callable<Integer> {
                     break;
                 }
                 try {
-                    execute(store, (number == 1 ? line.replaceFirst("^\uFEFF", "") : line).strip());
+                    execute(store, number, (number == 1 ? line.replaceFirst("^\uFEFF", "") : line).strip());
                 } catch (BadInputException | LimitExceededException e) {
                     if (!typed) {
                         throw new BadInputException(
@@ -109,7 +122,7 @@ final class TxnCommand implements Callable<Integer> {
         return line.toString();
     }
 
-    private void execute(Store store, String line) throws IOException {
+    private void execute(Store store, long number, String line) throws IOException {
         if (line.isEmpty() || line.startsWith("#")) {
             return;
         }
@@ -130,7 +143,11 @@ final class TxnCommand implements Callable<Integer> {
                 hasWrites = true;
             }
             case "list/1", "list/2" -> list(store, key(arguments));
-            case "commit/0" -> out.line("committed at " + finish(store).commit());
+            case "commit/0" -> {
+                String committed = "committed at " + finish(store).commit();
+                lastCommit = "line " + number + " " + committed;
+                out.line(committed);
+            }
             case "rollback/0" -> {
                 finish(store).rollback();
                 out.line("rolled back");

@@ -6,6 +6,7 @@ import static io.lhstore.examples.Indexer.CONTENT;
 import static io.lhstore.examples.Indexer.COPY;
 import static io.lhstore.examples.Indexer.FROM;
 import static io.lhstore.examples.Indexer.HASH;
+import static io.lhstore.examples.Indexer.INDEX;
 import static io.lhstore.examples.Indexer.INVERTED;
 import static io.lhstore.examples.Indexer.IN_LINKS;
 import static io.lhstore.examples.Indexer.LINKS;
@@ -39,9 +40,9 @@ final class BatchIndex {
         for (Parsed page : all) {
             String canonical = canonicals.getOrDefault(page.hash, "");
             expected.put(Key.of(page.url, CONTENT), page.hash);
-            expected.put(Key.of(page.url, HASH), page.hash);
-            expected.put(Key.of(page.url, LINKS), Page.format(page.links));
-            expected.put(Key.of(page.url, CANONICAL), canonical);
+            expected.put(Key.of(INDEX + page.url, HASH), page.hash);
+            expected.put(Key.of(INDEX + page.url, LINKS), Page.format(page.links));
+            expected.put(Key.of(INDEX + page.url, CANONICAL), canonical);
             expected.put(Key.of(CLUSTER + page.hash, COPY + page.url), canonical);
         }
 
@@ -53,14 +54,14 @@ final class BatchIndex {
         linking.forEach(page -> page.links.keySet().forEach(target -> inLinks.merge(target, 1L, Long::sum)));
         for (Parsed page : linking) {
             long weight = Indexer.weight(inLinks.getOrDefault(page.url, 0L));
-            expected.put(Key.of(page.url, INVERTED), weight + "\n" + Page.format(page.links));
+            expected.put(Key.of(INDEX + page.url, INVERTED), weight + "\n" + Page.format(page.links));
             page.links.forEach((target, anchor) -> {
-                expected.put(Key.of(target, FROM + page.url), anchor);
+                expected.put(Key.of(INDEX + target, FROM + page.url), anchor);
                 scores.merge(target, weight, Long::sum);
             });
         }
-        inLinks.forEach((url, count) -> expected.put(Key.of(url, IN_LINKS), count.toString()));
-        scores.forEach((url, score) -> expected.put(Key.of(url, SCORE), score.toString()));
+        inLinks.forEach((url, count) -> expected.put(Key.of(INDEX + url, IN_LINKS), count.toString()));
+        scores.forEach((url, score) -> expected.put(Key.of(INDEX + url, SCORE), score.toString()));
     }
 
     int keys() {

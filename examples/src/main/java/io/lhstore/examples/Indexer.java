@@ -20,15 +20,15 @@ import org.jspecify.annotations.Nullable;
  * Percolator's indexing pipeline. A crawler only stores and removes pages, and observers derive the rest:
  *
  * <pre>
- * row URL     content     the HTML
- *             hash        of the content, as last parsed                   written by "parse"
- *             links       the links in it                                  "parse"
- *             canonical   the first URL of those that have this content    "cluster"
- *             inverted    the weight and the links, as last passed on      "invert"
- *             from:URL    the text of the link from that other page        "invert"
- *             in-links    how many such links there are                    the combiner
- *             score       the sum of their pages' weights                  the combiner
- * row hash:H  copy:URL    that page has this content; its canonical URL    "parse", "cluster"
+ * row URL        content     the HTML
+ * row index:URL  hash        of the content, as last parsed                   written by "parse"
+ *                links       the links in it                                  "parse"
+ *                canonical   the first URL of those that have this content    "cluster"
+ *                inverted    the weight and the links, as last passed on      "invert"
+ *                from:URL    the text of the link from that other page        "invert"
+ *                in-links    how many such links there are                    the combiner
+ *                score       the sum of their pages' weights                  the combiner
+ * row hash:H     copy:URL    that page has this content; its canonical URL    "parse", "cluster"
  * </pre>
  *
  * Only canonical pages' links count. Each step compares what it reads with what it wrote last time, so it does not matter
@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Indexer {
     static final String CONTENT = "content";
+    /** Apart from the page, so that deleting a site by its prefix leaves what the observers need to undo their work. */
+    static final String INDEX = "index:";
+
     static final String HASH = "hash";
     static final String LINKS = "links";
     static final String CANONICAL = "canonical";
@@ -85,17 +88,21 @@ public final class Indexer {
         return List.of(
                 store.observers().run("parse", concurrency, (tx, key) -> parse(tx, text(key.row()))),
                 store.observers().run("cluster", concurrency, Indexer::cluster),
-                store.observers().run("invert", concurrency, (tx, key) -> invert(tx, text(key.row()))),
+                store.observers()
+                        .run(
+                                "invert",
+                                concurrency,
+                                (tx, key) -> invert(tx, text(key.row()).substring(INDEX.length()))),
                 sums.run(concurrency, Indexer::passOnNewWeights));
     }
 
     public Summary lookUp(String url) {
         try (Snapshot snapshot = store.snapshot()) {
             Map<String, String> inLinks = new TreeMap<>();
-            snapshot.list(url, FROM).forEach(link -> inLinks.put(suffix(link, FROM), text(link.value())));
+            snapshot.list(INDEX + url, FROM).forEach(link -> inLinks.put(suffix(link, FROM), text(link.value())));
             return new Summary(
-                    snapshot.get(Key.of(url, CANONICAL)).map(Indexer::text),
-                    sums.get(snapshot, Key.of(url, SCORE)),
+                    snapshot.get(Key.of(INDEX + url, CANONICAL)).map(Indexer::text),
+                    sums.get(snapshot, Key.of(INDEX + url, SCORE)),
                     inLinks);
         }
     }
@@ -107,9 +114,9 @@ public final class Indexer {
 
     /** Moves the page to the cluster of its content, or out of the index. */
     private static void parse(Transaction tx, String url) {
-        Map<String, byte[]> row = read(tx, url, CONTENT, HASH);
-        byte[] html = row.get(CONTENT);
-        String before = text(row.get(HASH));
+        Map<Key, byte[]> stored = tx.getAll(List.of(Key.of(url, CONTENT), Key.of(INDEX + url, HASH)));
+        byte[] html = stored.get(Key.of(url, CONTENT));
+        String before = text(stored.get(Key.of(INDEX + url, HASH)));
         String hash = html == null ? "" : Page.hash(html);
         if (hash.equals(before)) {
             return;
@@ -119,11 +126,11 @@ public final class Indexer {
             tx.trigger("cluster", Key.of(CLUSTER + before));
         }
         if (html == null) {
-            List.of(HASH, LINKS, CANONICAL).forEach(column -> tx.delete(Key.of(url, column)));
+            List.of(HASH, LINKS, CANONICAL).forEach(column -> tx.delete(Key.of(INDEX + url, column)));
             return;
         }
-        put(tx, url, HASH, hash);
-        put(tx, url, LINKS, Page.format(Page.links(url, html)));
+        put(tx, INDEX + url, HASH, hash);
+        put(tx, INDEX + url, LINKS, Page.format(Page.links(url, html)));
         put(tx, CLUSTER + hash, COPY + url, "");
         tx.trigger("cluster", Key.of(CLUSTER + hash));
     }
@@ -135,14 +142,14 @@ public final class Indexer {
             String canonical = suffix(copies.get(0), COPY);
             if (!text(copy.value()).equals(canonical)) {
                 tx.put(copy.key(), canonical.getBytes(UTF_8));
-                put(tx, suffix(copy, COPY), CANONICAL, canonical);
+                put(tx, INDEX + suffix(copy, COPY), CANONICAL, canonical);
             }
         }
     }
 
     /** Each link has a column of its own under its target, and the sums are queued, so hubs cause no conflicts. */
     private void invert(Transaction tx, String url) {
-        Map<String, byte[]> row = read(tx, url, CANONICAL, LINKS, IN_LINKS, INVERTED);
+        Map<String, byte[]> row = read(tx, INDEX + url, CANONICAL, LINKS, IN_LINKS, INVERTED);
         String links = text(row.get(CANONICAL)).equals(url) ? text(row.get(LINKS)) : "";
         long weight = weight(row.containsKey(IN_LINKS) ? Long.parseLong(text(row.get(IN_LINKS))) : 0);
         String[] inverted = row.containsKey(INVERTED) ? text(row.get(INVERTED)).split("\n", 2) : new String[] {"0", ""};
@@ -155,22 +162,22 @@ public final class Indexer {
         Page.parse(links).forEach((target, anchor) -> {
             String anchorBefore = before.remove(target);
             if (!anchor.equals(anchorBefore)) {
-                put(tx, target, FROM + url, anchor);
+                put(tx, INDEX + target, FROM + url, anchor);
             }
-            changes.put(Key.of(target, IN_LINKS), anchorBefore == null ? 1L : 0L);
-            changes.put(Key.of(target, SCORE), anchorBefore == null ? weight : weight - weightBefore);
+            changes.put(Key.of(INDEX + target, IN_LINKS), anchorBefore == null ? 1L : 0L);
+            changes.put(Key.of(INDEX + target, SCORE), anchorBefore == null ? weight : weight - weightBefore);
         });
         for (String gone : before.keySet()) {
-            tx.delete(Key.of(gone, FROM + url));
-            changes.put(Key.of(gone, IN_LINKS), -1L);
-            changes.put(Key.of(gone, SCORE), -weightBefore);
+            tx.delete(Key.of(INDEX + gone, FROM + url));
+            changes.put(Key.of(INDEX + gone, IN_LINKS), -1L);
+            changes.put(Key.of(INDEX + gone, SCORE), -weightBefore);
         }
         changes.values().removeIf(change -> change == 0);
         sums.add(tx, changes);
         if (links.isEmpty()) {
-            tx.delete(Key.of(url, INVERTED));
+            tx.delete(Key.of(INDEX + url, INVERTED));
         } else {
-            put(tx, url, INVERTED, weight + "\n" + links);
+            put(tx, INDEX + url, INVERTED, weight + "\n" + links);
         }
     }
 

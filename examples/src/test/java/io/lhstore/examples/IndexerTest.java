@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.client.Observers;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
+import io.lhstore.client.admin.Sweep;
 import io.lhstore.examples.Indexer.Summary;
 import io.lhstore.server.LocalCluster;
 import java.nio.file.Path;
@@ -109,6 +110,19 @@ class IndexerTest {
                                 .collect(Collectors.joining()));
             }
         }
+    }
+
+    @Test
+    void aSiteThatIsErasedByItsPrefixLeavesNoLinksBehind() {
+        put("kept", "<a href=spam/1>to spam</a>");
+        put("spam/1", "<a href=/kept>spam</a>");
+        settle();
+
+        store.admin().sweeps().run(Sweep.Task.delete().rowPrefix(SITE + "spam/"));
+        pages.remove(SITE + "spam/1");
+        settle();
+
+        assertThat(indexer.lookUp(SITE + "kept").inLinks()).isEmpty();
     }
 
     private static void put(String name, String html) {

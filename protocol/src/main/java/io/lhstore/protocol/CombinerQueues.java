@@ -1,8 +1,12 @@
 package io.lhstore.protocol;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The rows in which a combiner keeps its additions. They outlive a drop of its observer, so nodes know of them too. */
 public final class CombinerQueues {
@@ -11,11 +15,18 @@ public final class CombinerQueues {
 
     private static final String PREFIX = "combiner:";
     private static final ByteString PREFIX_BYTES = ByteString.copyFromUtf8(PREFIX);
+    private static final Pattern QUEUE = Pattern.compile(PREFIX + "(.+):\\d{1,4}");
 
     private CombinerQueues() {}
 
     public static byte[] row(String combiner, int queue) {
         return (PREFIX + combiner + ":" + queue).getBytes(UTF_8);
+    }
+
+    /** The combiner that has that row as a queue, or null. */
+    public static @Nullable String ownerOf(byte[] row) {
+        Matcher queue = QUEUE.matcher(new String(row, ISO_8859_1));
+        return queue.matches() && Notices.isName(queue.group(1)) ? queue.group(1) : null;
     }
 
     /** Whether a row, or the start of one, is named as a queue is. */

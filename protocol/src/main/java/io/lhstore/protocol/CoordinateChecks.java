@@ -54,6 +54,9 @@ final class CoordinateChecks {
             if (key(write.getKey()) != null) {
                 return Validation.MALFORMED_KEY;
             }
+            if (ReservedRows.isObserversRow(write.getKey().getRow())) {
+                return ReservedRows.OBSERVERS_ROW;
+            }
             if (write.hasValue()
                     && (write.getValue().isEmpty() || write.getValue().size() > Limits.STORED_VALUE_BYTES)) {
                 return "a value is not packed, or is over " + Limits.VALUE_BYTES + " bytes";

@@ -15,6 +15,8 @@ public interface SweepStep {
 
     int mostKeys();
 
+    boolean isObserver(String name);
+
     /** So many reads or prewrites are about to be sent. */
     void sending(int requests);
 

@@ -35,15 +35,18 @@ public final class JsonLines {
         try (JsonLinesReader reader = new JsonLinesReader(in);
                 Loader loader = new Loader(store, progress)) {
             BadInputException badLine = null;
+            ImportedQueues queues = new ImportedQueues();
             try {
                 try {
                     for (Cell cell; (cell = reader.next()) != null; ) {
                         loader.add(cell, reader.line());
+                        queues.note(cell.key());
                     }
                 } catch (BadInputException e) {
                     badLine = e;
                 }
                 loader.finish();
+                queues.notifyCombiners(store);
             } catch (IOException | RuntimeException e) {
                 throw new UnfinishedException(
                         "everything before line %d was imported, and lines from there to %d may have been;"

@@ -10,13 +10,18 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import io.lhstore.client.Key;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.ReservedRows;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.PushbackReader;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CharsetEncoder;
+import java.nio.charset.CodingErrorAction;
 import java.util.EnumMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -30,12 +35,28 @@ public final class JsonLinesReader implements Closeable {
                     .build())
             .build();
 
+    private static final String ONE_OBJECT = "expected one object a line, such as {\"row\":\"a\",\"value\":\"1\"}";
+
     private final JsonParser json;
     private final CharsetEncoder utf8 = UTF_8.newEncoder();
     private long line;
 
+    /** What follows the latest object, or why it can't be read. */
+    private @Nullable JsonToken following;
+
+    private @Nullable JsonProcessingException unreadable;
+    private boolean started;
+
     public JsonLinesReader(InputStream in) throws IOException {
-        json = JSON.createParser(in);
+        // JSON has no place for a NUL, so the parser stops exactly there. A decoder that throws drops the lines before.
+        CharsetDecoder strict =
+                UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith("\0");
+        PushbackReader text = new PushbackReader(new InputStreamReader(in, strict));
+        int first = text.read();
+        if (first >= 0 && first != '\uFEFF') {
+            text.unread(first);
+        }
+        json = JSON.createParser(text);
     }
 
     /** The line on which the latest object began, whether it was good or bad. */
@@ -46,23 +67,35 @@ public final class JsonLinesReader implements Closeable {
     /** The next key, or null at the end. */
     public @Nullable Cell next() throws IOException {
         try {
-            JsonToken first;
-            try {
-                first = json.nextToken();
-            } finally {
-                line = json.currentLocation().getLineNr();
+            if (!started) {
+                started = true;
+                advance();
             }
-            if (first == null) {
+            line = json.currentLocation().getLineNr();
+            if (unreadable != null) {
+                throw unreadable;
+            } else if (following == null) {
                 return null;
+            } else if (following != JsonToken.START_OBJECT) {
+                throw new BadInputException(ONE_OBJECT);
             }
-            if (first != JsonToken.START_OBJECT) {
-                throw new BadInputException("expected one object a line, such as {\"row\":\"a\",\"value\":\"1\"}");
+            Cell cell = readObject();
+            // An unescaped quote can end an object early, so it counts only if nothing follows on its line.
+            int lastLine = json.currentLocation().getLineNr();
+            advance();
+            if (json.currentLocation().getLineNr() == lastLine && unreadable != null) {
+                throw unreadable;
+            } else if (json.currentLocation().getLineNr() == lastLine && following != null) {
+                throw new BadInputException(ONE_OBJECT);
             }
-            return readObject();
+            return cell;
         } catch (StreamConstraintsException e) {
             throw new BadInputException(
                     "the line is too long: a value has at most %,d bytes".formatted(Limits.VALUE_BYTES));
         } catch (JsonProcessingException e) {
+            if (e.getOriginalMessage().contains("code 0)")) {
+                throw new BadInputException("Invalid UTF-8, or a NUL: save the file as UTF-8");
+            }
             // What follows the first clause of Jackson's message is advice for programmers.
             throw new BadInputException(
                     "not valid JSON: " + e.getOriginalMessage().split(": | \\(start ", 2)[0]);
@@ -72,6 +105,14 @@ public final class JsonLinesReader implements Closeable {
     @Override
     public void close() throws IOException {
         json.close();
+    }
+
+    private void advance() throws IOException {
+        try {
+            following = json.nextToken();
+        } catch (JsonProcessingException e) {
+            unreadable = e;
+        }
     }
 
     private Cell readObject() throws IOException {
@@ -91,6 +132,11 @@ public final class JsonLinesReader implements Closeable {
             }
         }
         Key key = Key.of(required(fields, Field.ROW), fields.getOrDefault(Field.COLUMN, new byte[0]));
+        try {
+            ReservedRows.refuse(key.encoded());
+        } catch (IllegalArgumentException e) {
+            throw new BadInputException(String.valueOf(e.getMessage()));
+        }
         return new Cell(key, required(fields, Field.VALUE));
     }
 

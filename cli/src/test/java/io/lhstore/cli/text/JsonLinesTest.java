@@ -9,6 +9,7 @@ import io.lhstore.client.Key;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -57,6 +58,10 @@ class JsonLinesTest {
             {"row":"a","value":"cut short                | not valid JSON
             {"row":"a","value":"b"                       | not valid JSON
             [{"row":"a","value":"b"}]                    | one object a line
+            {"row":"a","value":"b"},                     | not valid JSON
+            {"row":"a","value":"cut"} off"}              | not valid JSON
+            {"row":"a","value":""}{"row":"b","value":""} | one object a line
+            {"row":"Áª","value":"an overlong j"}         | Invalid UTF-8
             row,value                                    | not valid JSON
             """)
     void aBadLineIsNamedByItsNumber(String bad, String cause) throws IOException {
@@ -69,6 +74,12 @@ class JsonLinesTest {
                     .hasMessageContaining(cause);
             assertThat(reader.line()).isEqualTo(3);
         }
+    }
+
+    @Test
+    void aFileInUtf16IsRefusedByName() {
+        assertThatThrownBy(() -> read(("\uFEFF" + CLEAN).getBytes(StandardCharsets.UTF_16LE)))
+                .hasMessageContaining("UTF-8");
     }
 
     private static List<Cell> read(byte[] file) throws IOException {

@@ -5,10 +5,9 @@ import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.Key;
 import io.lhstore.client.StoreException;
-import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -35,8 +34,6 @@ final class Commit {
 
     /** Every lock names the primary, and nodes have room for only so much beyond a transaction's own bytes. */
     private static final int PRIMARY_COPIES_BYTES = 4 << 20;
-
-    static final long STAND_IN_PREFIX = 0xFF6C_6870_7269_6DFFL;
 
     /** Locks that clean-up does not reach in this time are left to those who find them. */
     private static final int CLEAN_UP_MILLIS = 3000;
@@ -90,7 +87,7 @@ final class Commit {
         Commit commit = new Commit(engine, start, new ArrayList<>(writes.view().entrySet()), turns, deadline, false);
         Collections.swap(commit.writes, 0, commit.choosePrimary());
         if (needsStandIn(commit.writes)) {
-            commit.writes.add(0, Map.entry(standIn(start), Optional.empty()));
+            commit.writes.add(0, Map.entry(ReservedRows.standIn(start), Optional.empty()));
         }
         return commit;
     }
@@ -113,16 +110,6 @@ final class Commit {
     static Request.Builder settling(ByteString primary, long start) {
         return Engine.request(primary, start)
                 .setCheck(Request.Check.newBuilder().setAbort(Request.Check.Abort.ALWAYS));
-    }
-
-    /** A short key that nobody else uses. To delete it changes nothing, and leaves the record that a primary needs. */
-    private static ByteString standIn(long start) {
-        return Keys.encode(
-                ByteBuffer.allocate(2 * Long.BYTES)
-                        .putLong(STAND_IN_PREFIX)
-                        .putLong(start)
-                        .array(),
-                new byte[0]);
     }
 
     /** A contended key, since the primary is unlocked first. Otherwise the shortest, since every lock names it. */

@@ -87,6 +87,7 @@ final class SweepSteps {
         final Request.Scan.Builder scan = Request.Scan.newBuilder();
         final Writes writes = new Writes();
         ByteString resume = ByteString.EMPTY;
+        int keys;
 
         Attempt(SweepStep step, Txn txn, long start) {
             this.step = step;
@@ -119,7 +120,7 @@ final class SweepSteps {
             return engine.call(Engine.request(step.from(), start).setChanges(scan), deadline)
                     .thenAccept(this::write)
                     .thenCompose(written -> commit())
-                    .thenApply(committed -> () -> step.succeeded(writes.view().size(), hasMore() ? resume : null));
+                    .thenApply(committed -> () -> step.succeeded(keys, hasMore() ? resume : null));
         }
 
         private void write(Response page) {
@@ -130,10 +131,23 @@ final class SweepSteps {
             for (Response.Entry entry : page.getEntriesList()) {
                 if (task.getAction() == SweepTask.Action.BACKFILL) {
                     writes.delete(Notices.trigger(task.getName(), entry.getKey(), start));
+                    keys++;
                 } else if (!isSpared(entry.getKey())) {
                     boolean restores = isRewind() && !entry.getDeleted();
                     writes.copy(entry.getKey(), restores ? Optional.of(entry.getValue()) : Optional.empty());
+                    if (restores) {
+                        notifyCombiner(Keys.row(entry.getKey()));
+                    }
+                    keys++;
                 }
+            }
+        }
+
+        /** Additions that come back must be folded again. A combiner that is defined later looks for them itself. */
+        private void notifyCombiner(byte[] row) {
+            String combiner = CombinerQueues.ownerOf(row);
+            if (combiner != null && step.isObserver(combiner)) {
+                writes.delete(Notices.trigger(combiner, Keys.encode(row, new byte[0]), start));
             }
         }
 

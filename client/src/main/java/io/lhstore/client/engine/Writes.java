@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.LimitExceededException;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
-import java.nio.ByteBuffer;
+import io.lhstore.protocol.ReservedRows;
 import java.util.Collections;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -21,9 +21,7 @@ public final class Writes {
 
     public void put(ByteString key, ByteString value) {
         LimitExceededException.check("a value", value.size(), Limits.VALUE_BYTES, "bytes");
-        if (isReserved(key)) {
-            throw new IllegalArgumentException("rows of 16 bytes that begin with ff 6c 68 70 72 69 6d ff are reserved");
-        }
+        ReservedRows.refuse(key);
         write(key, Optional.of(value));
     }
 
@@ -59,12 +57,6 @@ public final class Writes {
         LimitExceededException.check("a transaction", newBytes, Limits.TRANSACTION_BYTES, "bytes");
         values.put(key, value);
         bytes = newBytes;
-    }
-
-    /** A large transaction deletes such a row, in place of a primary. */
-    private static boolean isReserved(ByteString key) {
-        byte[] row = Keys.row(key);
-        return row.length == 2 * Long.BYTES && ByteBuffer.wrap(row).getLong() == Commit.STAND_IN_PREFIX;
     }
 
     private static int size(Optional<ByteString> value) {

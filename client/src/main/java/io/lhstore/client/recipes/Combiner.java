@@ -4,15 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
+import io.lhstore.client.LimitExceededException;
 import io.lhstore.client.Observers;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
 import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.Timestamps;
 import java.io.ByteArrayOutputStream;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -22,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers at any keys, to which any number of transactions may add without conflicting: in-link counts, scores, word
@@ -49,7 +54,7 @@ public final class Combiner {
     private static final int KEYS_PER_FOLD = 5000;
     private static final AtomicLong RECORDS = new AtomicLong();
 
-    /** A number that a fold has changed. */
+    /** A number that a fold has changed. One that is beyond a long is given as the nearest long. */
     public record Change(Key key, long before, long after) {}
 
     /** Runs in the transaction that folds, so what it writes commits exactly with those changes. */
@@ -93,24 +98,39 @@ public final class Combiner {
         add(transaction, Map.of(key, amount));
     }
 
-    /** Costs one write for each queue that the keys belong to, so it is cheaper than adding one by one. */
+    /**
+     * Costs one write for each queue that the keys belong to, so it is cheaper than adding one by one.
+     *
+     * @throws LimitExceededException if the transaction has no room for all of them. Then none is added.
+     */
     public void add(Transaction transaction, Map<Key, Long> amounts) {
         Map<Integer, ByteArrayOutputStream> records = new HashMap<>();
-        amounts.forEach((key, amount) -> {
-            int queue = (int) Long.remainderUnsigned(Keys.hash(key.encoded()), queues);
-            ByteArrayOutputStream record = records.computeIfAbsent(queue, unused -> new ByteArrayOutputStream());
-            record.writeBytes(encode(key, amount));
-            if (record.size() >= RECORD_BYTES) {
-                enqueue(transaction, queue, record.toByteArray());
-                records.remove(queue);
-            }
-        });
-        records.forEach((queue, record) -> enqueue(transaction, queue, record.toByteArray()));
+        List<Key> queued = new ArrayList<>();
+        try {
+            amounts.forEach((key, amount) -> {
+                int queue = (int) Long.remainderUnsigned(Keys.hash(key.encoded()), queues);
+                ByteArrayOutputStream record = records.computeIfAbsent(queue, unused -> new ByteArrayOutputStream());
+                record.writeBytes(encode(key, amount));
+                if (record.size() >= RECORD_BYTES) {
+                    queued.add(enqueue(transaction, queue, record.toByteArray()));
+                    records.remove(queue);
+                }
+            });
+            records.forEach((queue, record) -> queued.add(enqueue(transaction, queue, record.toByteArray())));
+        } catch (RuntimeException e) {
+            // To replace a write by a deletion takes no more room.
+            queued.forEach(transaction::delete);
+            throw e;
+        }
     }
 
-    /** The number as folded so far. After {@link Observers#awaitIdle} it holds every addition. */
+    /**
+     * The number as folded so far. After {@link Observers#awaitIdle} it holds every addition.
+     *
+     * @throws ArithmeticException while the number is beyond a long
+     */
     public long get(Snapshot snapshot, Key key) {
-        return snapshot.get(key).map(Combiner::number).orElse(0L);
+        return number(snapshot.get(key).orElse(null)).longValueExact();
     }
 
     /** Folds until the worker is closed. */
@@ -122,6 +142,10 @@ public final class Combiner {
     public Observers.Worker run(int concurrency, Listener listener) {
         Map<Key, Lock> turns = new ConcurrentHashMap<>();
         return store.observers().run(name, concurrency, (transaction, slot) -> {
+            // A backfill or a trigger may name any key.
+            if (!name.equals(CombinerQueues.ownerOf(slot.row()))) {
+                return;
+            }
             // Two slots of a queue share their busiest keys, so of two folds at once, one would be wasted.
             Lock turn = turns.computeIfAbsent(Key.of(slot.row()), queue -> new ReentrantLock(true));
             try {
@@ -139,7 +163,7 @@ public final class Combiner {
         });
     }
 
-    private void enqueue(Transaction transaction, int queue, byte[] record) {
+    private Key enqueue(Transaction transaction, int queue, byte[] record) {
         byte[] row = CombinerQueues.row(name, queue);
         long start = transaction.timestamp();
         // No two transactions share a start, and no two records of one transaction share a number.
@@ -147,49 +171,49 @@ public final class Combiner {
                 .putLong(start / SLOT)
                 .putLong(start)
                 .putLong(RECORDS.incrementAndGet());
-        transaction.put(Key.of(row, column.array()), record);
         transaction.trigger(
                 name,
                 Key.of(
                         row,
                         ByteBuffer.allocate(Long.BYTES).putLong(start / SLOT).array()));
+        Key key = Key.of(row, column.array());
+        transaction.put(key, record);
+        return key;
     }
 
     private void fold(Transaction transaction, Key slot, Listener listener) {
-        Map<Key, Long> sums = new LinkedHashMap<>();
+        Map<Key, BigInteger> sums = new LinkedHashMap<>();
         Iterator<Entry> records = transaction.list(slot.row(), slot.column()).iterator();
         for (int read = 0; read < KEYS_PER_FOLD && sums.size() < KEYS_PER_FOLD && records.hasNext(); read++) {
             Entry record = records.next();
             transaction.delete(record.key());
             for (ByteBuffer bytes = ByteBuffer.wrap(record.value()); bytes.hasRemaining(); ) {
-                sums.merge(Key.of(field(bytes), field(bytes)), bytes.getLong(), Long::sum);
+                sums.merge(Key.of(field(bytes), field(bytes)), BigInteger.valueOf(bytes.getLong()), BigInteger::add);
             }
         }
         if (records.hasNext()) {
             transaction.trigger(name, slot);
         }
-        sums.values().removeIf(sum -> sum == 0);
+        sums.values().removeIf(sum -> sum.signum() == 0);
         Map<Key, byte[]> stored = transaction.getAll(sums.keySet());
-        List<Change> changes = sums.entrySet().stream()
-                .map(sum -> {
-                    byte[] value = stored.get(sum.getKey());
-                    long before = value == null ? 0 : number(value);
-                    return new Change(sum.getKey(), before, before + sum.getValue());
-                })
-                .toList();
-        for (Change change : changes) {
-            if (change.after == 0) {
-                transaction.delete(change.key);
+        List<Change> changes = new ArrayList<>();
+        sums.forEach((key, sum) -> {
+            BigInteger before = number(stored.get(key));
+            BigInteger after = before.add(sum);
+            if (after.signum() == 0) {
+                transaction.delete(key);
             } else {
-                transaction.put(change.key, Long.toString(change.after).getBytes(UTF_8));
+                transaction.put(key, after.toString().getBytes(UTF_8));
             }
-        }
+            changes.add(new Change(key, nearestLong(before), nearestLong(after)));
+        });
         if (!changes.isEmpty()) {
             listener.changed(transaction, changes);
         }
     }
 
     private static byte[] encode(Key key, long amount) {
+        ReservedRows.refuse(key.encoded());
         byte[] row = key.row();
         byte[] column = key.column();
         return ByteBuffer.allocate(2 * Short.BYTES + row.length + column.length + Long.BYTES)
@@ -207,7 +231,13 @@ public final class Combiner {
         return field;
     }
 
-    private static long number(byte[] text) {
-        return Long.parseLong(new String(text, UTF_8));
+    private static BigInteger number(byte @Nullable [] text) {
+        return text == null ? BigInteger.ZERO : new BigInteger(new String(text, UTF_8));
+    }
+
+    private static long nearestLong(BigInteger number) {
+        return number.min(BigInteger.valueOf(Long.MAX_VALUE))
+                .max(BigInteger.valueOf(Long.MIN_VALUE))
+                .longValue();
     }
 }

@@ -7,6 +7,7 @@ import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -62,10 +63,12 @@ public final class Counter {
         }
     }
 
+    /** Throws {@link ArithmeticException} while the sum is beyond a long. */
     public long get(Snapshot snapshot) {
         return snapshot.list(row, ALL_COLUMNS)
-                .mapToLong(entry -> number(entry.value()))
-                .sum();
+                .map(entry -> BigInteger.valueOf(number(entry.value())))
+                .reduce(BigInteger.ZERO, BigInteger::add)
+                .longValueExact();
     }
 
     /** Folds up to 50,000 deltas now, and returns how many. The value does not change. */
@@ -79,7 +82,11 @@ public final class Counter {
         long sum = 0;
         int deltas = 0;
         for (Entry entry : entries) {
-            sum += number(entry.value());
+            long delta = number(entry.value());
+            if (delta > 0 ? sum > Long.MAX_VALUE - delta : sum < Long.MIN_VALUE - delta) {
+                continue;
+            }
+            sum += delta;
             if (!entry.key().equals(base)) {
                 transaction.delete(entry.key());
                 deltas++;

@@ -216,6 +216,12 @@ final class Pass {
         }
 
         @Override
+        public boolean isObserver(String name) {
+            return context.layout.observers().getObserversList().stream()
+                    .anyMatch(observer -> observer.getName().equals(name));
+        }
+
+        @Override
         public void sending(int requests) {
             buckets.discount(requests);
         }

@@ -14,6 +14,7 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.ScanFilters;
 import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.Request;
@@ -131,7 +132,7 @@ public final class Scans {
     private static boolean shows(Request.Scan scan, ByteString key) {
         return Notices.isInternal(key)
                 ? Notices.isInternal(scan.getPrefix())
-                : ScanFilters.accepts(scan.getFilter(), key);
+                : !ReservedRows.isStandIn(key) && ScanFilters.accepts(scan.getFilter(), key);
     }
 
     private void read(Call call, Set<ByteString> undecided) {

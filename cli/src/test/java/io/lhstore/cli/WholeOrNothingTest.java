@@ -1,0 +1,232 @@
+package io.lhstore.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lhstore.client.Key;
+import io.lhstore.client.LimitExceededException;
+import io.lhstore.client.Scan;
+import io.lhstore.client.Snapshot;
+import io.lhstore.client.Store;
+import io.lhstore.client.Transaction;
+import io.lhstore.client.admin.Sweep;
+import io.lhstore.client.recipes.Combiner;
+import io.lhstore.client.recipes.Counter;
+import io.lhstore.protocol.Limits;
+import io.lhstore.server.LocalCluster;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Calls that are refused or cut short, and the store's own keys beside the users'. */
+@Execution(ExecutionMode.SAME_THREAD)
+@SuppressWarnings("try") // Workers only need to be open.
+class WholeOrNothingTest {
+    @TempDir
+    static Path folder;
+
+    private static LocalCluster cluster;
+    private static Store store;
+    private static Cli cli;
+
+    @BeforeAll
+    static void start() {
+        cluster = LocalCluster.at(folder.resolve("cluster"))
+                .up(LocalCluster.Options.forTests().nodes(3));
+        store = cluster.builder().connect();
+        cli = new Cli(folder, cluster.addresses());
+    }
+
+    @AfterAll
+    static void stop() {
+        store.close();
+        cluster.close();
+    }
+
+    @AfterEach
+    void dropObservers() {
+        store.observers().definitions().forEach(one -> store.observers().drop(one.name()));
+    }
+
+    @Test
+    void aBackfillOfACombinerLeavesOtherKeysAlone() {
+        Combiner sums = combiner("backfilled");
+        Key link = Key.of("page", "from:image");
+        write(tx -> tx.put(link, new byte[0]));
+
+        store.admin().sweeps().run(Sweep.Task.backfill("backfilled").columnPrefix("from:"));
+        fold(sums);
+
+        try (Snapshot snapshot = store.snapshot()) {
+            assertThat(snapshot.get(link)).isPresent();
+        }
+    }
+
+    @Test
+    void additionsThatARewindPutsBackAreFolded() {
+        Combiner sums = combiner("rewound");
+        Key hub = Key.of("rewound hub");
+        write(tx -> sums.add(tx, hub, 5));
+        try (Snapshot held = store.snapshot()) {
+            fold(sums);
+            for (String rows : List.of("rewound hub", "combiner:rewound:")) {
+                store.admin().sweeps().run(Sweep.Task.rewind(held.timestamp()).rowPrefix(rows));
+            }
+        }
+        fold(sums);
+
+        assertThat(count(sums, hub)).isEqualTo(5);
+    }
+
+    @Test
+    void aRewindPutsBackTheQueueOfACombinerThatWasDropped() {
+        Combiner sums = combiner("dropped");
+        Key hub = Key.of("dropped hub");
+        write(tx -> sums.add(tx, hub, 5));
+        try (Snapshot held = store.snapshot()) {
+            store.admin().sweeps().run(Sweep.Task.delete().rowPrefix("combiner:dropped:"));
+            store.observers().drop("dropped");
+            store.admin().sweeps().run(Sweep.Task.rewind(held.timestamp()).rowPrefix("combiner:dropped:"));
+        }
+        sums.define();
+        fold(sums);
+
+        assertThat(count(sums, hub)).isEqualTo(5);
+    }
+
+    @Test
+    void importedAdditionsAreFolded() {
+        Combiner sums = combiner("imported");
+        Key hub = Key.of("imported hub");
+        write(tx -> sums.add(tx, hub, 7));
+        cli.run("export", "queue.jsonl", "--row-prefix", "combiner:imported:").ok();
+        fold(sums);
+        write(tx -> tx.delete(hub));
+
+        cli.run("import", "queue.jsonl").ok();
+        fold(sums);
+
+        assertThat(count(sums, hub)).isEqualTo(7);
+    }
+
+    @Test
+    void aRefusedAdditionAddsNothing() {
+        Combiner sums = combiner("refused");
+        Map<Key, Long> ones = new HashMap<>();
+        IntStream.range(0, 40).forEach(i -> ones.put(Key.of("refused" + i), 1L));
+        write(tx -> {
+            int values = (int) (Limits.TRANSACTION_BYTES / Limits.VALUE_BYTES);
+            for (int i = 0; i < values; i++) {
+                // Room for some queues' records, but not for all four.
+                tx.put(Key.of("full" + i), new byte[Limits.VALUE_BYTES - (i == 0 ? 800 : 0)]);
+            }
+            assertThatThrownBy(() -> sums.add(tx, ones)).isInstanceOf(LimitExceededException.class);
+        });
+        fold(sums);
+
+        assertThat(ones.keySet()).allMatch(key -> count(sums, key) == 0);
+    }
+
+    @Test
+    void aCombinersNumberNeverWrapsRound() {
+        Combiner sums = combiner("large");
+        Key hub = Key.of("large hub");
+        write(tx -> List.of(Long.MAX_VALUE, 2L).forEach(amount -> sums.add(tx, hub, amount)));
+        fold(sums);
+        assertThatThrownBy(() -> count(sums, hub)).isInstanceOf(ArithmeticException.class);
+
+        write(tx -> sums.add(tx, hub, -3));
+        fold(sums);
+        assertThat(count(sums, hub)).isEqualTo(Long.MAX_VALUE - 1);
+    }
+
+    @Test
+    void aCounterNeverWrapsRound() {
+        Counter counter = new Counter(store, "large counter");
+        counter.add(Long.MAX_VALUE);
+        counter.add(2);
+        counter.fold();
+        assertThatThrownBy(counter::get).isInstanceOf(ArithmeticException.class);
+
+        counter.add(-3);
+        assertThat(counter.get()).isEqualTo(Long.MAX_VALUE - 1);
+    }
+
+    @Test
+    void changesLeaveOutTheStandInOfALargeTransaction() {
+        try (Snapshot before = store.snapshot()) {
+            write(tx -> IntStream.range(0, 600).forEach(i -> tx.put(Key.of(i + "r".repeat(8000)), new byte[0])));
+            try (Snapshot after = store.snapshot()) {
+                assertThat(after.changes(before.timestamp(), Scan.all()).count())
+                        .isEqualTo(600);
+            }
+        }
+    }
+
+    @Test
+    void anImportStopsExactlyAtAReservedRow() {
+        String file = """
+                {"row":"before reserved","value":"1"}
+                {"rowBase64":"/2xobm90Zf8=","value":"2"}
+                """;
+        cli.piped(file, "import", "-").fails(2, "line 2", "reserved");
+        assertThat(cli.run("get", "before reserved").ok()).isEqualTo("1\n");
+    }
+
+    @Test
+    void txnSaysThatItCommittedIfItsOutputFails() throws Exception {
+        Path script = Files.writeString(folder.resolve("script"), "put unheard value\ncommit\n");
+        Process txn = cli.process(List.of("txn"))
+                .redirectInput(script.toFile())
+                .redirectOutput(new File("/dev/full"))
+                .start();
+        String error = new String(txn.getErrorStream().readAllBytes(), UTF_8);
+
+        new Cli.Result(txn.waitFor(), "", error).fails(5, "line 2 committed at", "No space");
+        assertThat(cli.run("get", "unheard").ok()).isEqualTo("value\n");
+    }
+
+    @Test
+    void anUnexpectedErrorIsNotTakenForAnAnswer() {
+        assertThat(Exit.of(new IllegalStateException("a bug")).code()).isEqualTo(5);
+    }
+
+    private static Combiner combiner(String name) {
+        Combiner combiner = new Combiner(store, name);
+        combiner.define();
+        return combiner;
+    }
+
+    private static void fold(Combiner combiner) {
+        try (var worker = combiner.run(4)) {
+            store.observers().awaitIdle(Duration.ofMinutes(2));
+        }
+    }
+
+    private static long count(Combiner combiner, Key key) {
+        try (Snapshot snapshot = store.snapshot()) {
+            return combiner.get(snapshot, key);
+        }
+    }
+
+    private static void write(Consumer<Transaction> writes) {
+        store.transact(tx -> {
+            writes.accept(tx);
+            return tx;
+        });
+    }
+}

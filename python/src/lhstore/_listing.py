@@ -1,0 +1,73 @@
+"""A listing, a scan or a list of changes, as it is read page by page."""
+
+import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable, Iterable
+from typing import Generic, Self, TypeVar
+
+from lhstore._schema import Message
+
+T = TypeVar("T")
+
+
+class Listing(Generic[T]):
+    """It moves on only with a whole page, so after an error or a cancellation it goes on where it was.
+
+    A generator would end at either, and the rest would pass for empty.
+    """
+
+    def __init__(
+        self,
+        fetch: Callable[[bytes], Awaitable[Message]],
+        entries: Callable[[Message], Iterable[T]],
+        last: Callable[[], Iterable[T]] = tuple,
+    ) -> None:
+        """`fetch` gets the page from a resume point, `entries` converts its items, and `last` follows the last page."""
+        self._fetch = fetch
+        self._entries = entries
+        self._last = last
+        self._resume = b""
+        self._fetching = asyncio.Lock()
+        self._ready: deque[T] = deque()
+        self._fetched_all = False
+
+    @property
+    def needs_page(self) -> bool:
+        return not self._ready and not self._fetched_all
+
+    async def fill(self) -> None:
+        async with self._fetching:
+            while self.needs_page:
+                response = await self._fetch(self._resume)
+                page = list(self._entries(response.coordinated.items))
+                self._ready.extend(page if response.resume else [*page, *self._last()])
+                self._resume = response.resume
+                self._fetched_all = not response.resume
+
+    def take(self, end: type[Exception]) -> T:
+        """Once it needs no page."""
+        if not self._ready:
+            raise end
+        return self._ready.popleft()
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> T:
+        if self.needs_page:
+            await self.fill()
+        return self.take(StopAsyncIteration)
+
+
+class BlockingListing(Generic[T]):
+    def __init__(self, listing: Listing[T], run: Callable[[Callable[[], Awaitable[None]]], None]) -> None:
+        self._listing = listing
+        self._run = run
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> T:
+        while self._listing.needs_page:
+            self._run(self._listing.fill)
+        return self._listing.take(StopIteration)
