@@ -63,8 +63,8 @@ the image of a later frame, and make a torn tail look like damage, so each heade
 padded to 4 KiB, 2 KiB a sync on average, so a torn write cannot reach an acknowledged frame.
 
 Only the last batch can be torn, since each is written after the one before it is durable. So an intact header with a
-later sequence, anywhere, proves damage. A flipped bit in the last batch cannot be told from a tear, and is left to the
-restart rule.
+later sequence, anywhere, proves damage. A flipped bit in the last batch cannot be told from a tear by the segments alone:
+that takes [a mark of the log's end](log-end.md).
 
 ## What went wrong
 
