@@ -37,6 +37,7 @@ public enum Operation {
 
     JOB(Target.CONTROL, Stage.OTHER, Access.ADMIN, 3, Validation::job),
     CONFIGURE(Target.CONTROL, Stage.OTHER, Access.ADMIN, 2, Validation::configure),
+    CONFIRM_TABLE(Target.CONTROL, Stage.OTHER, Access.CLIENT, 4, Validation::fetchTable),
     /** Its answer confirms all that went before it on the connection. */
     PING(Target.NODE, Stage.FINISH, Access.CLIENT, 1, Validation::none),
     FETCH_TABLE(Target.NODE, Stage.OTHER, Access.CLIENT, 1, Validation::fetchTable),
@@ -117,7 +118,7 @@ public enum Operation {
             case RENEW -> RENEW;
             case TURN -> TURN;
             case TIMESTAMPS -> TIMESTAMPS;
-            case FETCH_TABLE -> FETCH_TABLE;
+            case FETCH_TABLE -> request.getFetchTable().getConfirmed() ? CONFIRM_TABLE : FETCH_TABLE;
             case INSPECT -> INSPECT;
             case TAKE_WORK -> TAKE_WORK;
             case ENLIST -> ENLIST;

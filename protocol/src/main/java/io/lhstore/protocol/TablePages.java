@@ -8,7 +8,15 @@ import org.jspecify.annotations.Nullable;
  * and some placements that are newer. The next delta makes it whole.
  */
 public final class TablePages {
+    /** About the least that a packed placement takes. */
+    private static final int PLACEMENT_BYTES = 8;
+
     private Table.@Nullable Builder begun;
+
+    /** How many placements a page of about that size has. */
+    public static int placementsIn(int bytes) {
+        return Math.max(1, bytes / PLACEMENT_BYTES);
+    }
 
     /** The page to ask for, for a copy at that version. */
     public int wanted(long since) {

@@ -4,6 +4,7 @@ import io.lhstore.client.UnavailableException;
 import io.lhstore.client.driver.Driver;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.TablePages;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
@@ -23,7 +24,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Questions to particular nodes. None of them needs a quorum. */
+/** Questions to particular nodes. Only {@link #confirmedLayout} needs a quorum. */
 final class Cluster {
     static final Request.Inspect BRIEF = Request.Inspect.getDefaultInstance();
     static final Request.Inspect FULL =
@@ -101,11 +102,41 @@ final class Cluster {
         return ask(address, request, Math.min(millis, driver.timeoutMillis()));
     }
 
-    /** The table of the first node, given or learned of, to show that it has one. Fails at once if all say they have none. */
+    /**
+     * A hint, which may be of any age: the table of the first node, given or learned of, to show that it has one. Fails at
+     * once if all say they have none.
+     */
     Layout layout() {
         Layout layout = new Layout();
         update(layout, firstWithTable(timeoutMillis()));
         return layout;
+    }
+
+    /**
+     * The table with every change that was made before this call. It needs the control group. Until the cluster has
+     * feature level 4, it is only the newest that any node has.
+     */
+    Layout confirmedLayout() {
+        Layout layout = layout();
+        if (layout.featureLevel() < Operation.CONFIRM_TABLE.featureLevel()) {
+            layout = survey(BRIEF).layout();
+            if (layout.featureLevel() < Operation.CONFIRM_TABLE.featureLevel()) {
+                return layout;
+            }
+        }
+        TablePages pages = new TablePages();
+        Table change = null;
+        while (change == null) {
+            Request.FetchTable.Builder fetch = nextPage(layout, pages).setConfirmed(true);
+            change = pages.add(Driver.join(ask(null, Request.newBuilder().setFetchTable(fetch)))
+                    .getTable());
+        }
+        layout.apply(change);
+        return layout;
+    }
+
+    private static Request.FetchTable.Builder nextPage(Layout layout, TablePages pages) {
+        return Request.FetchTable.newBuilder().setSince(layout.version()).setPage(pages.wanted(layout.version()));
     }
 
     /** In several tries, so that the questions to dead nodes end soon after another has answered. */
@@ -157,9 +188,7 @@ final class Cluster {
         while (true) {
             try {
                 Request request = Request.newBuilder()
-                        .setFetchTable(Request.FetchTable.newBuilder()
-                                .setSince(layout.version())
-                                .setPage(pages.wanted(layout.version())))
+                        .setFetchTable(nextPage(layout, pages))
                         .build();
                 Table table = pages.add(
                         Driver.join(ask(address, request, patience.millis())).getTable());

@@ -48,8 +48,19 @@ public final class Copying {
         this.cluster = cluster;
     }
 
+    /** A hint: one node's table, which may be of any age. */
     public Layout layout() {
         return cluster.layout();
+    }
+
+    /** With every change that was made before this call. Without the control group it waits, and then fails. */
+    public Layout confirmedLayout() {
+        return cluster.confirmedLayout();
+    }
+
+    /** The newest table that any node which answers has. It needs no quorum. */
+    public Layout newestLayout() {
+        return cluster.survey(Cluster.BRIEF).layout();
     }
 
     /** Throws a {@link RefusedException} while the cluster has a node that can't load keys or run errands. */

@@ -5,14 +5,17 @@ import io.lhstore.core.replica.Service;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Basics;
 import io.lhstore.core.runtime.Call;
+import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.RecoveryPlans;
+import io.lhstore.protocol.TablePages;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Holdup;
 import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Report;
+import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Table;
 import java.util.ArrayList;
@@ -72,6 +75,13 @@ public final class ControlService implements Service {
     public void serve(Call call) {
         if (call.request().hasEnlist()) {
             call.reply(Response.newBuilder().setCrew(crews.enlist(call.request().getEnlist(), context.now())));
+            return;
+        }
+        if (call.request().hasFetchTable()) {
+            Request.FetchTable fetch = call.request().getFetchTable();
+            int most = TablePages.placementsIn(context.settings.getInt(Setting.BATCH_BYTES));
+            tenure.confirm(() ->
+                    call.reply(Response.newBuilder().setTable(layout.page(fetch.getSince(), fetch.getPage(), most))));
             return;
         }
         AdminRequest order = call.request().getAdmin();

@@ -123,7 +123,7 @@ final class Jobs {
                 }
                 noteTrouble(job, order.getFail());
             }
-            case SUBMIT, JOIN, ABANDON, REPORTED, ACTION_NOT_SET -> {}
+            case SUBMIT, JOIN, ABANDON, REPORTED, DROP_RULE, ACTION_NOT_SET -> {}
         }
         return null;
     }

@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The table as it travels: in pages, to those that can read them. */
 final class TableExchange {
-    /** About the least that a packed placement takes. */
-    private static final int PLACEMENT_BYTES = 8;
-
     private final Context context;
     private final int pagePlacements;
     private final PagesInFlight inFlight;
@@ -21,7 +18,7 @@ final class TableExchange {
     TableExchange(Context context) {
         this.context = context;
         inFlight = new PagesInFlight(context);
-        pagePlacements = Math.max(1, context.settings.getInt(Setting.BATCH_BYTES) / PLACEMENT_BYTES);
+        pagePlacements = TablePages.placementsIn(context.settings.getInt(Setting.BATCH_BYTES));
     }
 
     void tick() {
