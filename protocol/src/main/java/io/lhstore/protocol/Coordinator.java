@@ -28,6 +28,12 @@ public interface Coordinator {
 
     void tick(long nowMillis);
 
+    /** The memory that the requests in its hands take. */
+    long heldBytes();
+
+    /** Whether it would take another commit. */
+    boolean hasRoom();
+
     /** Answers a valid request once, without its id. */
     void serve(Request request, Consumer<Response.Builder> answer);
 

@@ -1,15 +1,20 @@
 package io.lhstore.transport;
 
 import com.google.protobuf.UnknownFieldSet;
+import io.lhstore.protocol.Fields;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.Pieces;
 import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Request;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
  * Reads the preamble, then frames, which share no memory with any buffer. After bad input it throws one {@link
@@ -18,9 +23,20 @@ import java.util.List;
 public final class FrameDecoder extends ByteToMessageDecoder {
     private static final int TLS_HEADER_BYTES = 5;
 
+    /** Is asked about each long request to a coordinator, before it is parsed. */
+    public interface Gate {
+        /** If true, the request has been answered, and is left out of its frame. */
+        boolean refuses(long id, long parsedBytes);
+    }
+
+    private Gate gate = (id, parsedBytes) -> false;
     private boolean greeted;
     private boolean failed;
     private int lastFrameBytes;
+
+    public void guardWith(Gate gate) {
+        this.gate = gate;
+    }
 
     /** The memory that an unfinished frame takes. */
     public int heldBytes() {
@@ -71,18 +87,47 @@ public final class FrameDecoder extends ByteToMessageDecoder {
         }
         lastFrameBytes = length;
         int checksum = in.skipBytes(Integer.BYTES).readInt();
-        byte[] bytes = Wire.scratch(length);
-        in.readBytes(bytes, 0, length);
-        if (checksum != Wire.checksum(bytes, length)) {
-            throw fail("a frame fails its checksum");
-        }
         try {
-            if (!PartCount.isWithinLimit(bytes, length)) {
-                throw fail("a frame has more than " + PartCount.LIMIT + " parts");
-            }
-            out.add(withoutOwnUnknownFields(Frame.parser().parseFrom(bytes, 0, length)));
+            Frame frame =
+                    length <= Wire.SCRATCH_BYTES ? parseShort(in, length, checksum) : parseLong(in, length, checksum);
+            out.add(withoutOwnUnknownFields(frame));
         } catch (IOException e) {
             throw fail("a frame is malformed: " + e.getMessage());
+        }
+    }
+
+    private Frame parseShort(ByteBuf in, int length, int checksum) throws IOException {
+        byte[] bytes = Wire.scratch(length);
+        in.readBytes(bytes, 0, length);
+        verify(checksum, Wire.checksum(bytes, length));
+        return Frame.parser().parseFrom(bytes, 0, length);
+    }
+
+    /** Straight from the buffer, so that the heap has only what is made of it. */
+    private Frame parseLong(ByteBuf in, int length, int checksum) throws IOException {
+        ByteBuffer bytes = in.readSlice(length).nioBuffer();
+        CRC32C crc = new CRC32C();
+        crc.update(bytes.duplicate());
+        verify(checksum, (int) crc.getValue());
+        if (!PartCount.isWithinLimit(bytes)) {
+            throw fail("a frame has more than " + PartCount.LIMIT + " parts");
+        }
+        return Frame.parser().parseFrom(Fields.without(bytes, Frame.REQUESTS_FIELD_NUMBER, this::isRefused));
+    }
+
+    private boolean isRefused(ByteBuffer request) throws IOException {
+        if (request.remaining() <= Wire.SCRATCH_BYTES) {
+            return false;
+        }
+        Pieces head = Fields.without(request, Request.COORDINATE_FIELD_NUMBER, order -> true);
+        return head.available() < request.remaining()
+                && gate.refuses(
+                        Request.parseFrom(head).getId(), PartCount.parsedBytes(request, Request.getDescriptor()));
+    }
+
+    private void verify(int claimed, int checksum) {
+        if (claimed != checksum) {
+            throw fail("a frame fails its checksum");
         }
     }
 

@@ -4,8 +4,10 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.WireFormat;
+import io.lhstore.protocol.Pieces;
 import io.lhstore.protocol.wire.Frame;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 
 /** Two bytes of a frame can become an object of a hundred, so a long frame's messages are counted before parsing. */
 final class PartCount {
@@ -13,12 +15,21 @@ final class PartCount {
     static final int LIMIT = 1 << 20;
 
     private static final int LEAST_BYTES_PER_PART = 2;
+    private static final int PART_BYTES = 128;
 
     private PartCount() {}
 
-    static boolean isWithinLimit(byte[] frame, int length) throws IOException {
-        return length <= LIMIT * LEAST_BYTES_PER_PART
-                || count(CodedInputStream.newInstance(frame, 0, length), Frame.getDescriptor()) <= LIMIT;
+    static boolean isWithinLimit(ByteBuffer frame) throws IOException {
+        return frame.remaining() <= LIMIT * LEAST_BYTES_PER_PART || count(frame, Frame.getDescriptor()) <= LIMIT;
+    }
+
+    /** What the message takes on the heap once it is parsed. */
+    static long parsedBytes(ByteBuffer message, Descriptor type) throws IOException {
+        return message.remaining() + (long) PART_BYTES * count(message, type);
+    }
+
+    private static int count(ByteBuffer message, Descriptor type) throws IOException {
+        return count(CodedInputStream.newInstance(new Pieces().add(message)), type);
     }
 
     /** No message type contains itself, so the schema bounds the depth. */

@@ -12,7 +12,8 @@ final class Wire {
     static final int PREAMBLE_BYTES = 8;
     static final int HEADER_BYTES = 8;
 
-    private static final int SCRATCH_BYTES = 256 << 10;
+    static final int SCRATCH_BYTES = 256 << 10;
+
     private static final FastThreadLocal<byte[]> SCRATCH = new FastThreadLocal<>() {
         @Override
         protected byte[] initialValue() {

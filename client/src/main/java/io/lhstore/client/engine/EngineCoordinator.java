@@ -33,6 +33,9 @@ public final class EngineCoordinator implements Coordinator {
     private static final String NODE = "the coordinator";
     private static final int LONGEST_MILLIS = 30_000;
 
+    /** The objects that a key and its value need here. */
+    private static final int KEY_OVERHEAD_BYTES = 112;
+
     private final Engine engine;
     private final SweepSteps sweepSteps;
     private final Room room;
@@ -74,17 +77,31 @@ public final class EngineCoordinator implements Coordinator {
     }
 
     @Override
+    public long heldBytes() {
+        return heldBytes;
+    }
+
+    @Override
+    public boolean hasRoom() {
+        return hasRoom(1);
+    }
+
+    private boolean hasRoom(int share) {
+        return heldKeys * share <= room.keys() && heldBytes * share <= room.bytes();
+    }
+
+    @Override
     @SuppressWarnings("FutureReturnValueIgnored")
     public void serve(Request request, Consumer<Response.Builder> answer) {
         Coordinate order = request.getCoordinate();
         // Reads wait for locks, so they must leave room for the commits that end those.
         int share = order.hasRead() || order.hasPage() ? 2 : 1;
-        if (heldKeys * share > room.keys() || heldBytes * share > room.bytes()) {
+        if (!hasRoom(share)) {
             answer.accept(refusal(Code.OVERLOADED, "the node has no room to coordinate more"));
             return;
         }
         int keys = 1 + order.getRead().getKeysCount() + order.getCommit().getWritesCount();
-        int bytes = request.getSerializedSize();
+        long bytes = request.getSerializedSize() + (long) KEY_OVERHEAD_BYTES * (keys - 1);
         heldKeys += keys;
         heldBytes += bytes;
         take(order, request.getTimestamp(), answer).whenComplete((ended, failure) -> {

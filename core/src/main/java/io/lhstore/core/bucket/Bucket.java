@@ -7,6 +7,7 @@ import io.lhstore.core.replica.Machine;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Service;
 import io.lhstore.core.replica.Tenure;
+import io.lhstore.core.runtime.Locks;
 import io.lhstore.core.runtime.Messages;
 import io.lhstore.core.runtime.SharedRows;
 import io.lhstore.protocol.Keys;
@@ -48,6 +49,8 @@ public final class Bucket implements Machine {
     private long newest;
     private long writtenMillis;
     private long lockBytes;
+    private long releasedBytes;
+    private ByteString lastPrimary = ByteString.EMPTY;
     private long leaseSpan;
 
     public Bucket(int number, BucketState image, SharedRows rows, BiFunction<Bucket, Tenure, Service> services) {
@@ -102,6 +105,12 @@ public final class Bucket implements Machine {
         return availability;
     }
 
+    @Override
+    public long releasedBytes() {
+        return releasedBytes;
+    }
+
+    @Override
     public long lockBytes() {
         return lockBytes;
     }
@@ -171,7 +180,12 @@ public final class Bucket implements Machine {
     @Override
     public void apply(ByteString entry, Replica replica) {
         for (Command command : Messages.parse(Commands.parser(), entry).getCommandsList()) {
-            apply(BucketCommand.decode(command), replica);
+            Command own = command;
+            if (command.getKind() == Command.Kind.LOCK) {
+                own = Locks.detach(command, entry.size(), lastPrimary);
+                lastPrimary = own.getPrimary();
+            }
+            apply(BucketCommand.decode(own), replica);
         }
     }
 
@@ -224,7 +238,7 @@ public final class Bucket implements Machine {
         if (!range().contains(Keys.position(lock.getKey()))) {
             throw new IllegalStateException("bucket " + number + " was given a lock outside its range");
         }
-        lockBytes += bytesOf(lock);
+        lockBytes += Locks.bytesOf(lock);
         listener.locked(lock.getKey());
     }
 
@@ -233,7 +247,8 @@ public final class Bucket implements Machine {
         if (lock == null) {
             throw new IllegalStateException("bucket " + number + " has no lock " + lockNumber);
         }
-        lockBytes -= bytesOf(lock);
+        lockBytes -= Locks.bytesOf(lock);
+        releasedBytes += Locks.bytesOf(lock);
         listener.unlocked(lock.getKey());
         return lock;
     }
@@ -319,9 +334,5 @@ public final class Bucket implements Machine {
                 .setNewest(newest)
                 .setWrittenMillis(writtenMillis)
                 .setLeaseSpan(leaseSpan);
-    }
-
-    public static int bytesOf(Command lock) {
-        return lock.getKey().size() + lock.getPrimary().size() + lock.getValue().size();
     }
 }

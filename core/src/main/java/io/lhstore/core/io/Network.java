@@ -18,4 +18,7 @@ public interface Network {
 
     /** How many more bytes of answers may wait to be sent, in all. The network itself never drops a client's. */
     long room();
+
+    /** Until the next call, long requests to the coordinator may take this much heap. The others are refused unparsed. */
+    default void admitCommits(long bytes) {}
 }

@@ -1,40 +1,47 @@
 package io.lhstore.core.node;
 
 import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.io.Network;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
+import io.lhstore.core.routing.Coordination;
 import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Locks;
+import io.lhstore.core.runtime.Peers.LockRule;
 import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.protocol.Limits;
-import io.lhstore.protocol.wire.Command;
-import java.util.stream.Stream;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.Arrays;
 
 /**
- * Watches the values that the replicas hold in memory. Large ones can fill a heap between two ticks, so it looks again
- * after so many bytes, and not only after so much time.
+ * Shares the heap among unfinished transactions: their locks, and the commits that this node coordinates. Large ones can
+ * fill it between two ticks, so it looks again after so many bytes, and not only after so much time.
  */
 final class LockMemory {
-    private static final int LOOKS_PER_LIMIT = 16;
-
-    /** Locks also hold the primary's key. */
-    private static final long ONE_TRANSACTION_BYTES = Limits.TRANSACTION_BYTES * 9 / 8;
+    private static final int LOOKS_PER_LIMIT = 32;
 
     private final Context context;
     private final Replicas replicas;
+    private final Coordination coordination;
+    private final Network network;
     private final Period period;
     private final long limit;
+    private final long room;
     private final long patienceMillis;
     private long appendedAtLast;
     private long oldest;
-    private long oldestSince;
+    private long oldestBytes;
+    private long unchangedSince;
 
-    LockMemory(Context context, Replicas replicas) {
+    LockMemory(Context context, Replicas replicas, Coordination coordination, Network network) {
         this.context = context;
         this.replicas = replicas;
+        this.coordination = coordination;
+        this.network = network;
         period = context.every(Setting.HEARTBEAT_MILLIS);
         patienceMillis = context.settings.get(Setting.WAIT_MILLIS) / 2;
         limit = context.settings.get(Setting.LOCK_BYTES);
+        room = Locks.room(context.settings);
     }
 
     void review() {
@@ -49,34 +56,59 @@ final class LockMemory {
                 lockBytes += bucket.lockBytes() + replica.raft().unappliedBytes();
             }
         }
-        context.peers.noteLocks(context.self(), lockBytes > limit ? cutoff(lockBytes) : 0);
+        long free = room - lockBytes - coordination.heldBytes();
+        network.admitCommits(coordination.hasRoom() ? free : 0);
+        context.peers.noteLocks(
+                context.self(), lockBytes <= limit / 2 && free >= 0 ? LockRule.OPEN : rule(lockBytes, free < 0));
     }
 
     /**
-     * Transactions that each hold a part of the memory can wait for each other. Then all but the oldest start again. If
-     * it fills the memory by itself, waiting can't help: it goes on, or starts again too if it has grown too large.
+     * Transactions that each held a part of the memory would wait for each other. So the fuller it is, the fewer go on,
+     * oldest first, and beyond the limit only the oldest does. If that one stands still, the others start again. If it has
+     * grown too large, so does it. One large transaction holds up no small ones.
      */
-    private long cutoff(long lockBytes) {
-        long start = locks().mapToLong(Command::getStart).min().orElse(Long.MAX_VALUE);
-        if (start != oldest) {
-            oldest = start;
-            oldestSince = context.now();
+    private LockRule rule(long lockBytes, boolean isFull) {
+        Long2LongOpenHashMap bytesByStart = bytesByStart();
+        long[] starts = bytesByStart.keySet().toLongArray();
+        Arrays.sort(starts);
+        long first = starts.length == 0 ? Long.MAX_VALUE : starts[0];
+        long own = bytesByStart.get(first);
+        if (first != oldest || own != oldestBytes) {
+            oldest = first;
+            oldestBytes = own;
+            unchangedSince = context.now();
         }
-        long own = locks().filter(lock -> lock.getStart() == start)
-                .mapToLong(Bucket::bytesOf)
-                .sum();
-        if (lockBytes <= ONE_TRANSACTION_BYTES && lockBytes - own <= limit / 8) {
-            return 0;
+        long others = lockBytes - bytesByStart.values().longStream().max().orElse(0);
+        long spare = limit - lockBytes;
+        if (!isFull && others <= Math.max(limit / 8, spare)) {
+            return LockRule.OPEN;
         }
-        if (context.now() - oldestSince <= patienceMillis) {
-            return Long.MAX_VALUE;
+        boolean standsStill = context.now() - unchangedSince > patienceMillis;
+        if (!isFull && spare >= 0 && standsStill) {
+            // Nothing is gained by keeping room for locks that wait for something else.
+            return LockRule.OPEN;
         }
-        return own > Math.max(limit, ONE_TRANSACTION_BYTES) ? oldest - 1 : oldest;
+        if (!isFull && spare >= 0) {
+            int next = 1;
+            while (next < starts.length && spare >= 0) {
+                spare -= bytesByStart.get(starts[next++]);
+            }
+            return spare >= 0 ? LockRule.OPEN : new LockRule(starts[next - 1], 0);
+        }
+        long favoured = isFull || starts.length == 0 ? 0 : oldest;
+        if (!standsStill) {
+            return new LockRule(favoured, Long.MAX_VALUE);
+        }
+        return own > Locks.roomForOne(context.settings) ? new LockRule(0, oldest - 1) : new LockRule(favoured, oldest);
     }
 
-    private Stream<Command> locks() {
-        return replicas.active().stream()
-                .flatMap(replica ->
-                        replica.machine() instanceof Bucket bucket ? bucket.locks().stream() : Stream.empty());
+    private Long2LongOpenHashMap bytesByStart() {
+        Long2LongOpenHashMap bytes = new Long2LongOpenHashMap();
+        for (Replica replica : replicas.active()) {
+            if (replica.machine() instanceof Bucket bucket) {
+                bucket.locks().forEach(lock -> bytes.addTo(lock.getStart(), Locks.bytesOf(lock)));
+            }
+        }
+        return bytes;
     }
 }

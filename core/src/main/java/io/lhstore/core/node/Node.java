@@ -90,7 +90,7 @@ public final class Node {
         reporter = new Reporter(context, replicas, membership, directory, router, sweeper);
         checkpoints = new Checkpoints(context, environment, replicas, membership, starts, highWater);
         upkeep = new Upkeep(context, replicas, environment.log());
-        lockMemory = new LockMemory(context, replicas);
+        lockMemory = new LockMemory(context, replicas, coordination, environment.network());
         activities = new Activities(context, replicas);
         recovery = new RecoveryDuties(context, replicas, highWater, succession::adopt);
         checkpoints.recover();
@@ -232,7 +232,7 @@ public final class Node {
                 .setBuckets(context.layout.buckets())
                 .setTableVersion(context.layout.version())
                 .setDiskFull(context.disk.isFull())
-                .setLockCutoff(context.peers.lockCutoff(context.self()))
+                .setLockCutoff(context.peers.lockRule(context.self()).cutoff())
                 .setStartDelayMillis(admission.startDelayMillis())
                 .setInvitesCoordination(coordination.invites())
                 .setStrained(admission.isStrained() || replicas.isSettling())

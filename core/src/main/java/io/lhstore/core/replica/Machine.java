@@ -35,6 +35,16 @@ public interface Machine {
         return false;
     }
 
+    /** Of a bucket: the memory that its locks take. */
+    default long lockBytes() {
+        return 0;
+    }
+
+    /** The same for all the locks that this machine has had and let go. */
+    default long releasedBytes() {
+        return 0;
+    }
+
     /** Of a bucket. */
     default int level() {
         return 0;

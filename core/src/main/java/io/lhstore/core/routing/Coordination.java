@@ -76,10 +76,12 @@ public final class Coordination {
     }
 
     public void serve(long connection, Request request) {
+        long id = request.getId();
+        // The coordinator has its own form of a commit, and the parsed one would take as much again.
+        Request again = request.getCoordinate().hasCommit() ? null : request;
         Consumer<Response.Builder> reply = response -> {
-            if (request.getId() != 0) {
-                context.outbox.reply(
-                        connection, response.setId(request.getId()).build(), () -> serve(connection, request));
+            if (id != 0) {
+                reply(connection, response.setId(id).build(), again);
             }
         };
         Response.Builder answer = answerAtOnce(request);
@@ -92,6 +94,24 @@ public final class Coordination {
                     request.getCoordinate().hasCommit() ? Counter.COORDINATED_COMMITS : Counter.COORDINATED_STEPS);
             engage(factory).serve(request, reply);
         }
+    }
+
+    private void reply(long connection, Response response, @Nullable Request again) {
+        context.outbox.reply(
+                connection,
+                response,
+                again == null ? () -> reply(connection, response, null) : () -> serve(connection, again));
+    }
+
+    /** The memory that the coordinator's work takes. */
+    public long heldBytes() {
+        Run current = current();
+        return current == null ? 0 : current.coordinator.heldBytes();
+    }
+
+    public boolean hasRoom() {
+        Run current = current();
+        return current == null || current.coordinator.hasRoom();
     }
 
     /** A step that a recovery cuts short never ends. */

@@ -1,8 +1,6 @@
 package io.lhstore.core.runtime;
 
 import io.lhstore.protocol.wire.Frame;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -17,6 +15,24 @@ public final class Peers {
     private static final long LAST_WORDS_MILLIS = 50;
     /** How long a flag of a frame counts for, unless a later frame repeats it. */
     private static final long FLAG_MILLIS = 300;
+
+    /**
+     * Whose locks a node has memory for, by their starts. 0 stands for no such bound.
+     *
+     * @param favoured transactions up to this one go on, and the others wait
+     * @param cutoff all that are not favoured wait, and those after this one give up their locks
+     */
+    public record LockRule(long favoured, long cutoff) {
+        public static final LockRule OPEN = new LockRule(0, 0);
+
+        public boolean admits(long start) {
+            return start <= favoured || equals(OPEN);
+        }
+
+        public boolean turnsBack(long start) {
+            return cutoff != 0 && start > cutoff;
+        }
+    }
 
     /** Any frame ends a peer's silence. */
     private enum State {
@@ -46,7 +62,7 @@ public final class Peers {
 
     private final Int2ObjectMap<Peer> peers = new Int2ObjectOpenHashMap<>();
     private final IntSet full = new IntOpenHashSet();
-    private final Int2LongMap lockCutoff = new Int2LongOpenHashMap();
+    private final Int2ObjectMap<LockRule> lockRules = new Int2ObjectOpenHashMap<>();
     private long oldestView;
 
     /** No live node routes under an older table than this. */
@@ -70,7 +86,7 @@ public final class Peers {
             boolean returning = frame.getStrained() && (peer.state == State.ENDED || peer.state == State.RETURNING);
             peer.enter(frame.getLeaving() ? State.LEAVING : returning ? State.RETURNING : State.PRESENT, now);
         }
-        noteLocks(node, frame.getLockCutoff());
+        noteLocks(node, new LockRule(0, frame.getLockCutoff()));
         if (frame.getDiskFull()) {
             full.add(node);
         } else {
@@ -79,17 +95,16 @@ public final class Peers {
     }
 
     /** Also of this node itself. */
-    public void noteLocks(int node, long cutoff) {
-        if (cutoff != 0) {
-            lockCutoff.put(node, cutoff);
+    public void noteLocks(int node, LockRule rule) {
+        if (rule.equals(LockRule.OPEN)) {
+            lockRules.remove(node);
         } else {
-            lockCutoff.remove(node);
+            lockRules.put(node, rule);
         }
     }
 
-    /** 0 while the node has memory for more locks. Otherwise, transactions that started later must give up theirs. */
-    public long lockCutoff(int node) {
-        return lockCutoff.get(node);
+    public LockRule lockRule(int node) {
+        return lockRules.getOrDefault(node, LockRule.OPEN);
     }
 
     public long heardAt(int node) {
@@ -153,7 +168,7 @@ public final class Peers {
     }
 
     public boolean anyFull() {
-        return !full.isEmpty() || !lockCutoff.isEmpty();
+        return !full.isEmpty() || !lockRules.isEmpty();
     }
 
     public boolean isFull(int node, long now) {

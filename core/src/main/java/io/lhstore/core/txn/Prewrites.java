@@ -1,11 +1,12 @@
 package io.lhstore.core.txn;
 
 import com.google.protobuf.ByteString;
-import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.observe.BucketJobs;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Locks;
+import io.lhstore.core.runtime.Peers;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Excused;
@@ -87,8 +88,9 @@ final class Prewrites {
                     call.reply(Code.DISK_FULL, "the disk of node " + voter + " is full: free space or add nodes");
                     return false;
                 }
-                if (context.peers.lockCutoff(voter) != 0 && tenure.isKeepingUp(voter)) {
-                    refuseForMemory(call, voter);
+                Peers.LockRule rule = context.peers.lockRule(voter);
+                if (!rule.admits(call.request().getTimestamp()) && tenure.isKeepingUp(voter)) {
+                    refuseForMemory(call, voter, rule);
                     return false;
                 }
             }
@@ -96,9 +98,9 @@ final class Prewrites {
         return true;
     }
 
-    private void refuseForMemory(Call call, int node) {
+    private void refuseForMemory(Call call, int node, Peers.LockRule rule) {
         context.count(Counter.OVERLOAD_REFUSALS);
-        boolean yields = call.request().getTimestamp() > context.peers.lockCutoff(node);
+        boolean yields = rule.turnsBack(call.request().getTimestamp());
         call.reply(yields ? Code.CONFLICT : Code.OVERLOADED, "node " + node + " has no memory for more locks");
     }
 
@@ -150,7 +152,7 @@ final class Prewrites {
                 && !cell.wanted
                 && cell.turns == null
                 && !cells.isObserved(cell)
-                && Bucket.bytesOf(cell.lock) <= SMALL_LOCK_BYTES;
+                && Locks.bytesOf(cell.lock) <= SMALL_LOCK_BYTES;
     }
 
     private static boolean conflictsInMemory(Cell cell, Request request) {

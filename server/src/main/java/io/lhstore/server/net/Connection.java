@@ -60,6 +60,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private boolean toPeer;
     private boolean admitted;
     private long unfinishedBytes;
+    private boolean hasLongFrame;
     private int sweepsSinceRead;
     private int sweepsSinceWrite;
     private int sweepsSinceUse;
@@ -178,12 +179,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     public void handlerAdded(ChannelHandlerContext context) {
         channel = context.channel();
         decoder = context.pipeline().get(FrameDecoder.class);
+        decoder.guardWith(this::refusesToParse);
         queue = new SendQueue(channel, traffic, network::drained, this::fail);
         link = Transport.link(channel, this::flush);
         network.opened(this);
         channel.closeFuture().addListener(closed -> {
-            traffic.unfinishedBytes.addAndGet(-unfinishedBytes);
-            unfinishedBytes = 0;
+            hold(0);
             network.closed(this);
         });
     }
@@ -234,10 +235,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         String reason = network.whyFull();
         Frame.Builder refusals = Frame.newBuilder();
         for (Request request : frame.getRequestsList()) {
-            refusals.addResponses(Response.newBuilder()
-                    .setId(request.getId())
-                    .setCode(Response.Code.OVERLOADED)
-                    .setDetail(reason));
+            refusals.addResponses(overloaded(request.getId(), reason));
         }
         send(refusals.build());
         refuse(reason);
@@ -269,11 +267,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             return;
         }
         sweepsSinceRead = 0;
-        long growth = decoder.heldBytes() - unfinishedBytes;
-        unfinishedBytes += growth;
-        long unfinishedInAll = growth == 0 ? 0 : traffic.unfinishedBytes.addAndGet(growth);
-        // Peers get more room, so that clients cannot starve replication.
-        if (growth > 0 && unfinishedInAll > traffic.limitBytes * (toPeer ? 2 : 1)) {
+        if (!hold(decoder.heldBytes())) {
             refuse("unfinished frames fill this node's buffers");
         } else if (admitted && !moving) {
             SocketThread home = network.socketThreads().homeOf(number);
@@ -281,6 +275,35 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 moveTo(home);
             }
         }
+    }
+
+    /** Counts the memory of the unfinished frame, and says whether there is room for it. */
+    private boolean hold(long bytes) {
+        long counted = hasLongFrame ? 0 : unfinishedBytes;
+        boolean isLong = !toPeer && bytes > traffic.limitBytes / 2;
+        if (hasLongFrame) {
+            traffic.longFrameBytes.set(isLong ? bytes : 0);
+        }
+        hasLongFrame = isLong && (hasLongFrame || traffic.longFrameBytes.compareAndSet(0, bytes));
+        unfinishedBytes = bytes;
+        long growth = (hasLongFrame ? 0 : bytes) - counted;
+        long unfinishedInAll = growth == 0 ? 0 : traffic.unfinishedBytes.addAndGet(growth);
+        // Peers get more room, so that clients cannot starve replication.
+        return growth <= 0 || unfinishedInAll <= traffic.limitBytes * (toPeer ? 2 : 1);
+    }
+
+    private boolean refusesToParse(long id, long bytes) {
+        if (traffic.coordinatorRoom.getAndUpdate(room -> room >= bytes ? room - bytes : room) >= bytes) {
+            return false;
+        }
+        send(Frame.newBuilder()
+                .addResponses(overloaded(id, "the node has no room to coordinate so large a commit just now"))
+                .build());
+        return true;
+    }
+
+    private static Response.Builder overloaded(long id, String reason) {
+        return Response.newBuilder().setId(id).setCode(Response.Code.OVERLOADED).setDetail(reason);
     }
 
     @Override

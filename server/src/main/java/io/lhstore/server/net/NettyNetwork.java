@@ -137,6 +137,11 @@ public final class NettyNetwork implements Network {
         return traffic.limitBytes / 2 - traffic.queuedForClients.sum();
     }
 
+    @Override
+    public void admitCommits(long bytes) {
+        traffic.coordinatorRoom.set(bytes);
+    }
+
     /** Ends a turn: hands the socket threads their frames. */
     public void flush() {
         socketThreads.sendReplies();

@@ -15,6 +15,13 @@ final class Traffic {
     final long limitBytes;
 
     final AtomicLong unfinishedBytes = new AtomicLong();
+
+    /** The unfinished frame of one client, which counts apart, since a small node's limit is less than a frame's. */
+    final AtomicLong longFrameBytes = new AtomicLong();
+
+    /** What the heap can still take of long requests to the coordinator. */
+    final AtomicLong coordinatorRoom = new AtomicLong(Long.MAX_VALUE);
+
     final LongAdder queuedForPeers = new LongAdder();
     final LongAdder queuedForClients = new LongAdder();
     long framesDropped;
@@ -45,6 +52,6 @@ final class Traffic {
                 "connections_refused_total", connectionsRefused,
                 "frames_dropped_total", framesDropped,
                 "network_queued_bytes", queuedForPeers.sum() + queuedForClients.sum(),
-                "network_unfinished_bytes", unfinishedBytes.get());
+                "network_unfinished_bytes", unfinishedBytes.get() + longFrameBytes.get());
     }
 }

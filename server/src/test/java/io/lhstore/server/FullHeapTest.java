@@ -1,0 +1,238 @@
+package io.lhstore.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.client.Key;
+import io.lhstore.client.Store;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.wire.Coordinate;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.KeyName;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.server.net.Caller;
+import io.lhstore.transport.Address;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.awaitility.core.ConditionFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The smallest nodes with all the locks that they admit. Those never expire here, so the peak lasts. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class FullHeapTest {
+    private static final int WINDOW = 2000;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path folder;
+
+    private LocalCluster cluster;
+
+    @AfterEach
+    void noNodeRanOutOfHeap() throws IOException {
+        try (LocalCluster ending = cluster) {
+            for (int node = 1; node <= ending.size(); node++) {
+                assertThat(Files.readString(ending.log(node))).doesNotContain("OutOfMemoryError");
+            }
+        }
+    }
+
+    @Test
+    void smallLocksAreRefusedBeforeTheyFillTheHeap() throws IOException {
+        up(1, Map.of());
+        boolean isFull = false;
+        for (int transaction = 0; transaction < 16 && !isFull; transaction++) {
+            String prefix = transaction + "-";
+            isFull = !lock(i -> key(prefix + i, ""), 8);
+        }
+
+        assertThat(isFull).isTrue();
+        long held = locks(1);
+        assertThat(held).isGreaterThan(Limits.TRANSACTION_KEYS);
+        cluster.kill(1);
+        cluster.start(1);
+        patiently().until(() -> locks(1) == held);
+    }
+
+    @Test
+    void aSmallLockDoesNotKeepTheLargeValuesOfItsLogEntry() throws IOException {
+        up(1, Map.of());
+        long slow = timestamp();
+        try (Caller caller = call(1)) {
+            for (int round = 0; round < 400; round++) {
+                long start = timestamp();
+                ByteString large = key("large", "");
+                List<Request.Builder> both = List.of(
+                        prewrite(key("small" + round, ""), slow, key("small0", ""), 8),
+                        prewrite(large, start, large, 700_000));
+                assertThat(settle(caller, both)).isTrue();
+                Request.Builder rollback = Request.newBuilder()
+                        .setKey(large)
+                        .setTimestamp(start)
+                        .setRollback(Request.Rollback.getDefaultInstance());
+                settle(caller, List.of(rollback));
+            }
+        }
+
+        patiently().until(() -> locks(1) == 400);
+    }
+
+    @Test
+    void aCommitThatFillsAFrameIsCoordinated() throws IOException {
+        up(1, Map.of());
+        try (Caller caller = call(1)) {
+            assertThat(settle(caller, List.of(commit("row", 305)))).isTrue();
+        }
+
+        try (Store store = cluster.builder().connect()) {
+            assertThat(store.<byte[]>transact(tx -> tx.get(Key.of("row99999")).orElseThrow()))
+                    .hasSize(304);
+        }
+    }
+
+    @Test
+    void aLongCommitIsRefusedUnparsedBesideTheLargestTransaction() throws IOException {
+        up(1, Map.of());
+        assertThat(lock(i -> key("row", "%020d".formatted(i)), 640)).isTrue();
+
+        try (Caller caller = call(1)) {
+            caller.send(Frame.newBuilder()
+                    .addRequests(commit("other", 200).setId(1))
+                    .addRequests(Request.newBuilder().setId(2))
+                    .build());
+            Response refusal = caller.receive().getResponses(0);
+            assertThat(refusal.getId()).isEqualTo(1);
+            assertThat(refusal.getCode()).isEqualTo(Code.OVERLOADED);
+            assertThat(caller.receive().getResponses(0).getId()).isEqualTo(2);
+        }
+    }
+
+    private void up(int nodes, Map<String, String> settings) {
+        cluster = LocalCluster.at(folder);
+        cluster.up(LocalCluster.Options.forTests()
+                .nodes(nodes)
+                .replicas(nodes)
+                .buckets(1)
+                .set(Map.of("lock-expiry-millis", "600000", "leaders-per-node", "1"))
+                .set(settings));
+    }
+
+    /** Locks as many keys as a transaction may have. Returns false if it is turned back for want of memory. */
+    private boolean lock(IntFunction<ByteString> keys, int valueBytes) throws IOException {
+        long start = timestamp();
+        ByteString primary = keys.apply(0);
+        try (Caller caller = call(1)) {
+            for (int first = 0; first < Limits.TRANSACTION_KEYS; first += WINDOW) {
+                List<Request.Builder> prewrites = IntStream.range(first, first + WINDOW)
+                        .mapToObj(i -> prewrite(keys.apply(i), start, primary, valueBytes))
+                        .toList();
+                if (!settle(caller, prewrites)) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    /** Sends each again until it is done. Returns false at a conflict. */
+    private static boolean settle(Caller caller, List<Request.Builder> requests) throws IOException {
+        while (!requests.isEmpty()) {
+            Frame.Builder frame = Frame.newBuilder();
+            requests.forEach(request -> frame.addRequests(request.setId(frame.getRequestsCount() + 1)));
+            caller.send(frame.build());
+            List<Request.Builder> again = new ArrayList<>();
+            for (int answered = 0; answered < requests.size(); ) {
+                for (Response response : caller.receive().getResponsesList()) {
+                    answered++;
+                    if (response.getCode() == Code.CONFLICT) {
+                        return false;
+                    } else if (response.getCode() == Code.OVERLOADED || response.getCode() == Code.RETRY) {
+                        again.add(requests.get((int) response.getId() - 1));
+                    } else {
+                        assertThat(response.getCode()).as(response.getDetail()).isEqualTo(Code.OK);
+                    }
+                }
+            }
+            requests = again;
+        }
+        return true;
+    }
+
+    private Request.Builder commit(String prefix, int valueBytes) {
+        Coordinate.Commit.Builder commit = Coordinate.Commit.newBuilder();
+        for (int i = 0; i < Limits.TRANSACTION_KEYS; i++) {
+            commit.addWritesBuilder()
+                    .setKey(KeyName.newBuilder().setRow(ByteString.copyFromUtf8(prefix + i)))
+                    .setValue(ByteString.copyFrom(new byte[valueBytes]));
+        }
+        return Request.newBuilder()
+                .setTimestamp(timestamp())
+                .setCoordinate(Coordinate.newBuilder().setCommit(commit));
+    }
+
+    private static Request.Builder prewrite(ByteString key, long start, ByteString primary, int valueBytes) {
+        return Request.newBuilder()
+                .setKey(key)
+                .setTimestamp(start)
+                .setPrewrite(Request.Prewrite.newBuilder()
+                        .setPrimary(primary)
+                        .setValue(ByteString.copyFrom(new byte[valueBytes])));
+    }
+
+    private static ByteString key(String row, String column) {
+        return Keys.encode(row.getBytes(StandardCharsets.UTF_8), column.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private long timestamp() {
+        Request.Builder request = Request.newBuilder()
+                .setTimestamps(Request.Timestamps.newBuilder().setCount(1));
+        return patiently()
+                .pollDelay(Duration.ZERO)
+                .until(() -> ask(1, request), response -> response.getCode() == Code.OK)
+                .getTimestamp();
+    }
+
+    private long locks(int node) throws IOException {
+        return ask(
+                        node,
+                        Request.newBuilder()
+                                .setInspect(Request.Inspect.newBuilder().setLocks(1)))
+                .getInfo()
+                .getLockCount();
+    }
+
+    private Response ask(int node, Request.Builder request) throws IOException {
+        try (Caller caller = call(node)) {
+            return caller.send(Frame.newBuilder().addRequests(request.setId(1)).build())
+                    .receive()
+                    .getResponses(0);
+        }
+    }
+
+    private Caller call(int node) throws IOException {
+        return new Caller(Address.parse(cluster.address(node))).greet();
+    }
+
+    /** A node that is starting does not answer. */
+    private ConditionFactory patiently() {
+        return await().atMost(Duration.ofMinutes(2))
+                .ignoreExceptionsInstanceOf(IOException.class)
+                .failFast(() -> IntStream.rangeClosed(1, cluster.size())
+                        .anyMatch(node -> cluster.running(node).isEmpty()));
+    }
+}
