@@ -11,6 +11,7 @@ import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.KeyName;
+import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
@@ -22,10 +23,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -67,6 +70,37 @@ class FullHeapTest {
         cluster.kill(1);
         cluster.start(1);
         patiently().until(() -> locks(1) == held);
+    }
+
+    @Test
+    void theLargestTransactionsLocksAreSentAndLoadedAgain() throws IOException {
+        up(3, Map.of("checkpoint-bytes", "8MiB"));
+        assertThat(lock(i -> key("row", "%020d".formatted(i)), 640)).isTrue();
+
+        cluster.kill(3);
+        try (Stream<Path> files = Files.walk(cluster.data(3))) {
+            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(file);
+            }
+        }
+        cluster.start(3);
+        patiently().until(this::allHaveTheLocks);
+
+        IntStream.rangeClosed(1, 3).forEach(cluster::kill);
+        IntStream.rangeClosed(1, 3).forEach(cluster::start);
+        patiently().until(this::allHaveTheLocks);
+    }
+
+    private boolean allHaveTheLocks() throws IOException {
+        long led = 0;
+        for (int node = 1; node <= cluster.size(); node++) {
+            NodeInfo info = inspect(node);
+            if (info.getReplicasCount() > 0 || info.getReplicaCount() == 0 || info.getRefilling()) {
+                return false;
+            }
+            led += info.getLockCount();
+        }
+        return led == Limits.TRANSACTION_KEYS;
     }
 
     @Test
@@ -208,12 +242,12 @@ class FullHeapTest {
     }
 
     private long locks(int node) throws IOException {
-        return ask(
-                        node,
-                        Request.newBuilder()
-                                .setInspect(Request.Inspect.newBuilder().setLocks(1)))
-                .getInfo()
-                .getLockCount();
+        return inspect(node).getLockCount();
+    }
+
+    private NodeInfo inspect(int node) throws IOException {
+        return ask(node, Request.newBuilder().setInspect(Request.Inspect.getDefaultInstance()))
+                .getInfo();
     }
 
     private Response ask(int node, Request.Builder request) throws IOException {

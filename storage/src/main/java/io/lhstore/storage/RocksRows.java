@@ -1,7 +1,6 @@
 package io.lhstore.storage;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Version;
@@ -30,6 +29,7 @@ import io.lhstore.storage.rows.VersionReader;
 import io.lhstore.storage.values.ValueLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -134,10 +135,14 @@ final class RocksRows implements Rows, AutoCloseable {
 
     @Override
     public ByteString checkpoint() {
-        // Off the heap, which may have room only for what is made of it.
-        ByteBuffer saved = database.call(() -> State.CHECKPOINT.read(database));
-        return UnsafeByteOperations.unsafeWrap(
-                ByteBuffer.allocateDirect(saved.remaining()).put(saved).flip());
+        return ByteString.copyFrom(database.call(() -> State.CHECKPOINT.read(database)));
+    }
+
+    @Override
+    public void readCheckpoint(Consumer<ByteBuffer> reader) {
+        try (Arena arena = Arena.ofConfined()) {
+            reader.accept(database.call(() -> State.CHECKPOINT.read(database, arena)));
+        }
     }
 
     @Override

@@ -3,7 +3,9 @@ package io.lhstore.core.io;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.protocol.Range;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +78,11 @@ public interface Rows {
 
     /** At start: the last checkpoint that survived, or empty. */
     ByteString checkpoint();
+
+    /** The same, for a heap that has room only for what is made of it. The bytes last until the reader returns. */
+    default void readCheckpoint(Consumer<ByteBuffer> reader) {
+        reader.accept(checkpoint().asReadOnlyByteBuffer());
+    }
 
     /** At start: the highest sequence of any write that survived, or 0. */
     long sequence();

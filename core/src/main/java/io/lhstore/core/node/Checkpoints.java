@@ -1,5 +1,6 @@
 package io.lhstore.core.node;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Encoding;
 import io.lhstore.core.io.Environment;
@@ -13,10 +14,13 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Messages;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Pieces;
 import io.lhstore.protocol.wire.Checkpoint;
 import io.lhstore.protocol.wire.LogBatch;
 import io.lhstore.protocol.wire.LogRecord;
 import io.lhstore.protocol.wire.Table;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -70,18 +74,33 @@ final class Checkpoints {
         eraseEveryMillis = context.settings.get(Setting.ERASE_MILLIS) / ERASURES;
     }
 
-    void recover() {
+    private void restore(ByteBuffer saved) {
+        List<ByteBuffer> savedReplicas = new ArrayList<>();
         Checkpoint checkpoint =
-                Messages.parseCopy(Checkpoint.parser(), environment.rows().checkpoint());
-        long rowsSequence = environment.rows().sequence();
+                Messages.parseWithout(Checkpoint.parser(), saved, Checkpoint.REPLICAS_FIELD_NUMBER, savedReplicas);
         membership.ownership.restore(checkpoint.getOwner());
         context.setLineage(checkpoint.getLineage());
         checkpoint.getStartsList().forEach(starts::restore);
         follow(checkpoint.getTable());
         context.raiseSafePoint(checkpoint.getSafePoint(), checkpoint.getDeletionsFrom());
         highWater.restore(checkpoint.getHighWater());
-        checkpoint.getReplicasList().forEach(replicas::restore);
+        savedReplicas.forEach(this::restoreReplica);
         replayedSequence = checkpoint.getSequence();
+    }
+
+    /** The state comes onto the heap in pieces, since there may be no gap for it whole. */
+    private void restoreReplica(ByteBuffer encoded) {
+        List<ByteBuffer> state = new ArrayList<>(1);
+        Checkpoint.Replica.Builder saved = Messages.parseWithout(
+                Checkpoint.Replica.parser(), encoded, Checkpoint.Replica.STATE_FIELD_NUMBER, state)
+                .toBuilder();
+        state.forEach(bytes -> saved.setState(Messages.decode(() -> ByteString.readFrom(new Pieces().add(bytes)))));
+        replicas.restore(saved.build());
+    }
+
+    void recover() {
+        long rowsSequence = environment.rows().sequence();
+        environment.rows().readCheckpoint(this::restore);
         environment.log().replay(replayedSequence, batch -> {
             replay(batch);
             context.rows.writeReplayed(Math.max(rowsSequence, replayedSequence), false);

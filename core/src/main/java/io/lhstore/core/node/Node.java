@@ -12,12 +12,12 @@ import io.lhstore.core.recovery.HighWater;
 import io.lhstore.core.recovery.RecoveryDuties;
 import io.lhstore.core.replica.Machine;
 import io.lhstore.core.replica.Replicas;
+import io.lhstore.core.replica.States;
 import io.lhstore.core.routing.Admission;
 import io.lhstore.core.routing.Coordination;
 import io.lhstore.core.routing.Directory;
 import io.lhstore.core.routing.Router;
 import io.lhstore.core.runtime.Context;
-import io.lhstore.core.runtime.Messages;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.core.sweep.Sweeper;
@@ -26,7 +26,6 @@ import io.lhstore.protocol.Coordinator;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.wire.AdminRequest;
-import io.lhstore.protocol.wire.BucketState;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
@@ -232,6 +231,7 @@ public final class Node {
                 .setBuckets(context.layout.buckets())
                 .setTableVersion(context.layout.version())
                 .setDiskFull(context.disk.isFull())
+                .setLockFavoured(context.peers.lockRule(context.self()).favoured())
                 .setLockCutoff(context.peers.lockRule(context.self()).cutoff())
                 .setStartDelayMillis(admission.startDelayMillis())
                 .setInvitesCoordination(coordination.invites())
@@ -339,8 +339,7 @@ public final class Node {
         return switch (group) {
             case Groups.CONTROL -> new ControlGroup(state);
             case Groups.ORACLE -> new Oracle(state);
-            default ->
-                new Bucket(group, Messages.parse(BucketState.parser(), state), context.rows, bucketServices::open);
+            default -> new Bucket(group, States.bucket(state), context.rows, bucketServices::open);
         };
     }
 

@@ -1,7 +1,6 @@
 package io.lhstore.core.replica;
 
 import com.google.protobuf.ByteString;
-import io.lhstore.core.io.Encoding;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.replica.EventLog.Kind;
 import io.lhstore.core.runtime.Context;
@@ -62,8 +61,7 @@ final class SnapshotSender {
                 && transfers.stream().noneMatch(transfer -> transfer.destination.equals(destination))
                 && takeTurn(destination)) {
             leader.snapshotOffered(node);
-            Transfer transfer = new Transfer(
-                    replica, leader, destination, Encoding.of(machine.save()).toByteString());
+            Transfer transfer = new Transfer(replica, leader, destination, new UnsentState(machine));
             transfers.add(transfer);
             transfer.offer(machine);
         }
@@ -84,6 +82,13 @@ final class SnapshotSender {
     boolean needsTail(Replica replica) {
         return catchingUpUntil.containsKey(replica.group())
                 || transfers.stream().anyMatch(transfer -> transfer.replica == replica);
+    }
+
+    /** The locks that are over, and that only its transfers still keep. */
+    long keptBytes() {
+        return transfers.stream()
+                .mapToLong(transfer -> transfer.unsentState.keptBytes())
+                .sum();
     }
 
     void describe(GroupFact.Builder fact) {
@@ -128,7 +133,7 @@ final class SnapshotSender {
         private final Replica replica;
         private final Leader leader;
         private final long startedAt = context.now();
-        private ByteString unsentState;
+        private final UnsentState unsentState;
         private Rows.@Nullable Export export;
 
         /** A worker has the export, so it can't be closed yet. */
@@ -141,7 +146,7 @@ final class SnapshotSender {
         private long sentAt;
         private int attempts;
 
-        Transfer(Replica replica, Leader leader, Destination destination, ByteString state) {
+        Transfer(Replica replica, Leader leader, Destination destination, UnsentState state) {
             this.replica = replica;
             this.leader = leader;
             this.destination = destination;
@@ -163,6 +168,7 @@ final class SnapshotSender {
                     .setPoint(replica.raft().appliedPoint())
                     .setLevel(machine.level())
                     .setBytes(replica.bytes())
+                    .setLockBytes(machine.lockBytes())
                     .addAllSplits(machine.splits()));
         }
 
@@ -213,8 +219,7 @@ final class SnapshotSender {
             }
             Rows.Export rows = export;
             if (!unsentState.isEmpty() || rows == null) {
-                ByteString piece = unsentState.substring(0, Math.min(partBytes, unsentState.size()));
-                unsentState = unsentState.substring(piece.size());
+                ByteString piece = unsentState.next(partBytes);
                 send(SnapshotPart.newBuilder().setState(piece).setLast(rows == null && unsentState.isEmpty()));
                 return;
             }

@@ -86,7 +86,7 @@ public final class Peers {
             boolean returning = frame.getStrained() && (peer.state == State.ENDED || peer.state == State.RETURNING);
             peer.enter(frame.getLeaving() ? State.LEAVING : returning ? State.RETURNING : State.PRESENT, now);
         }
-        noteLocks(node, new LockRule(0, frame.getLockCutoff()));
+        noteLocks(node, new LockRule(frame.getLockFavoured(), frame.getLockCutoff()));
         if (frame.getDiskFull()) {
             full.add(node);
         } else {

@@ -1,7 +1,6 @@
 package io.lhstore.storage.log;
 
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.protocol.wire.LogBatch;
 import java.io.IOException;
@@ -57,12 +56,12 @@ public record LogFrame(long sequence, int length, int checksum) {
             return null;
         }
         try {
-            LogBatch batch = LogBatch.parseFrom(payload);
+            LogBatch batch = payload.isDirect() ? LongBatches.parse(payload) : LogBatch.parseFrom(payload);
             if (batch.getSequence() != sequence) {
                 throw new DamagedException("Log batch " + sequence + " calls itself " + batch.getSequence(), null);
             }
             return batch;
-        } catch (InvalidProtocolBufferException e) {
+        } catch (IOException e) {
             throw new UncheckedIOException(
                     "Log batch " + sequence + " is intact, but this lhstore cannot decode it. The data was kept.", e);
         }

@@ -3,6 +3,7 @@ package io.lhstore.storage.log;
 import io.lhstore.protocol.wire.LogBatch;
 import io.lhstore.storage.os.Disk;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the frames of one segment file, trusting none of its bytes. */
 final class SegmentReader implements AutoCloseable {
+    /** A longer one is read off the heap. */
+    private static final int LONG_BATCH_BYTES = 16 << 20;
+
     private final FileChannel channel;
     private final long salt;
 
@@ -25,7 +29,14 @@ final class SegmentReader implements AutoCloseable {
 
     @Nullable
     LogBatch batchAt(long offset, LogFrame frame) throws IOException {
-        return frame.decode(read(offset + LogFrame.HEADER_BYTES, frame.length()));
+        long at = offset + LogFrame.HEADER_BYTES;
+        if (frame.length() <= LONG_BATCH_BYTES) {
+            return frame.decode(read(at, frame.length()));
+        }
+        try (Arena arena = Arena.ofConfined()) {
+            long length = Math.clamp(channel.size() - at, 0, frame.length());
+            return frame.decode(Disk.read(channel, at, arena.allocate(length).asByteBuffer()));
+        }
     }
 
     /** The highest sequence in any intact header from this offset on, or 0. */

@@ -2,8 +2,11 @@ package io.lhstore.storage.rocks;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.lang.foreign.Arena;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.Locale;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 
 /** The single values that are written, and flushed, together with the rows. */
@@ -26,6 +29,20 @@ public enum State {
     public ByteBuffer read(Database database) throws RocksDBException {
         byte[] value = database.rocks.get(database.state, key());
         return ByteBuffer.wrap(value == null ? new byte[0] : value);
+    }
+
+    /** The same off the heap. Nothing may write it meanwhile. */
+    public ByteBuffer read(Database database, Arena arena) throws RocksDBException {
+        ByteBuffer key = arena.allocateFrom(ValueLayout.JAVA_BYTE, key()).asByteBuffer();
+        try (ReadOptions options = new ReadOptions().setFillCache(false)) {
+            int size = database.rocks.get(
+                    database.state, options, key.duplicate(), arena.allocate(1).asByteBuffer());
+            ByteBuffer value = arena.allocate(Math.max(0, size)).asByteBuffer();
+            if (size > 0) {
+                database.rocks.get(database.state, options, key, value.duplicate());
+            }
+            return value;
+        }
     }
 
     public byte[] key() {
