@@ -4,10 +4,17 @@ package io.lhstore.protocol;
 public final class Timestamps {
     private static final int COUNTER_BITS = 20;
 
+    /** Two spans of this size still add up in a long. */
+    private static final long MOST_MILLIS = (1L << (62 - COUNTER_BITS)) - 1;
+
+    /** In the year 2100. A clock or a request that says more is broken, and to follow it would use up the timestamps. */
+    public static final long LATEST_BELIEVED = ofMillis(4_102_444_800_000L);
+
     private Timestamps() {}
 
+    /** Of a time or a span. One that is too long for a timestamp, above 139 years, counts as the longest. */
     public static long ofMillis(long millis) {
-        return millis << COUNTER_BITS;
+        return Math.max(-MOST_MILLIS, Math.min(millis, MOST_MILLIS)) << COUNTER_BITS;
     }
 
     public static long millis(long timestamp) {

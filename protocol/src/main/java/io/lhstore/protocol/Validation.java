@@ -69,7 +69,7 @@ final class Validation {
     }
 
     static @Nullable String advanceOracle(RequestOrBuilder request) {
-        return isTimestamp(request.getAdmin().getAdvanceOracle()) ? null : "not a timestamp";
+        return leavesRoom(request.getAdmin().getAdvanceOracle()) ? null : "not a timestamp";
     }
 
     static @Nullable String configure(RequestOrBuilder request) {
@@ -158,7 +158,7 @@ final class Validation {
                     request.getAdmin().getJob().getSubmit().getSweep().getTask());
         }
         long timestamp = request.getAdmin().getJob().getSubmit().getRestore().getBackupTimestamp();
-        return timestamp == 0 || isTimestamp(timestamp) ? null : "the backup's timestamp is out of range";
+        return timestamp == 0 || leavesRoom(timestamp) ? null : "the backup's timestamp is out of range";
     }
 
     static @Nullable String hold(RequestOrBuilder request) {
@@ -176,6 +176,11 @@ final class Validation {
         return isTimestamp(request.getTimestamp()) && isRouted(request)
                 ? null
                 : "the timestamp, bucket or forward count is out of range";
+    }
+
+    /** Whether the oracle may continue above it. That of a cluster which went on from the latest believed time may. */
+    private static boolean leavesRoom(long timestamp) {
+        return timestamp > 0 && timestamp < (Timestamps.LATEST_BELIEVED + LARGEST_TIMESTAMP) / 2;
     }
 
     static boolean isTimestamp(long timestamp) {

@@ -225,12 +225,17 @@ public final class NodeCommand implements Callable<Integer> {
                 throw new IllegalArgumentException(
                         given.getKey() + " takes a whole number or a size, not '" + given.getValue() + "'", e);
             }
+            if (result.get(setting) < setting.least() || result.get(setting) > setting.most()) {
+                throw new IllegalArgumentException(
+                        "%s must be from %d to %d".formatted(given.getKey(), setting.least(), setting.most()));
+            }
         }
-        if (result.get(Setting.TICK_MILLIS) == 0) {
-            throw new IllegalArgumentException("tick-millis must be at least 1");
-        }
-        if (result.get(Setting.ERASE_MILLIS) < 1000) {
-            throw new IllegalArgumentException("erase-millis must be at least 1000");
+        if (Long.bitCount(result.get(Setting.RECENT_WRITE_SLOTS)) != 1) {
+            throw new IllegalArgumentException("recent-write-slots must be a power of two");
+        } else if (result.get(Setting.ELECTION_MILLIS) <= result.get(Setting.HEARTBEAT_MILLIS)) {
+            throw new IllegalArgumentException("election-millis must be above heartbeat-millis");
+        } else if (result.get(Setting.DOWN_MILLIS) <= result.get(Setting.REPORT_MILLIS)) {
+            throw new IllegalArgumentException("down-millis must be above report-millis");
         }
         return result;
     }

@@ -150,6 +150,40 @@ class SweepFaultsTest extends Script {
     }
 
     @Test
+    void oneClockThatIsCenturiesAheadExpiresNothing() {
+        start(3, 3);
+        Host broken = leader(Groups.ORACLE);
+        broken.clock().shiftWall(200L * 365 * 86_400_000);
+        seconds(120);
+        List<String> keys = keys("site", 30);
+        store("young", keys);
+        broken.clock().correctWall();
+        submit(task(Action.EXPIRE).setName("old").setAfterMillis(20_000));
+
+        seconds(18);
+        assertThat(values(keys)).containsOnly("young");
+        seconds(8);
+        assertThat(values(keys)).containsOnly(ABSENT);
+    }
+
+    @Test
+    void keysExpireWhileHalfOfTheMembersAreDown() {
+        controlNodes = 3;
+        relays = 6;
+        start(3, 3);
+        submit(task(Action.EXPIRE).setName("old").setAfterMillis(5000));
+        List<Host> down = cluster.running().stream().skip(6).toList();
+        down.forEach(Host::crash);
+        seconds(5);
+        List<String> keys = keys("site", 30);
+        store("young", keys);
+
+        seconds(12);
+        assertThat(values(keys)).containsOnly(ABSENT);
+        down.forEach(Host::start);
+    }
+
+    @Test
     void aCombinersQueuesAreSweptOnlyByName() {
         start(3, 3);
         List<String> keys = List.of("com.example/", "combiner:counts:0/addition");

@@ -97,7 +97,10 @@ public final class ControlService implements Service {
             call.reply(controller.onAdmin(order));
             return;
         }
-        answer(call, controller.holds.grant(order.getHold(), context.now(), context.clock.wall()), awaitingHolds);
+        answer(
+                call,
+                controller.holds.grant(order.getHold(), controller.clock.steadyMillis(), context.clock.wall()),
+                awaitingHolds);
     }
 
     private void answer(Call call, @Nullable String objection, List<Call> untilDurable) {
@@ -110,7 +113,7 @@ public final class ControlService implements Service {
 
     @Override
     public void tick() {
-        controller.holds.expire(context.now(), context.clock.wall());
+        controller.holds.expire(controller.clock.steadyMillis(), context.clock.wall());
         if (!changing && controller.holds.all().equals(layout.holds())) {
             List<NamedHold> durable = layout.holds();
             awaitingHolds.forEach(call ->

@@ -51,6 +51,7 @@ public final class Controller {
     private final SlowNodes slowNodes;
     private final Reconfiguration reconfiguration;
     final Holds holds;
+    final ClusterClock clock;
     final Jobs jobs;
     private long collectable;
     private long oracleHeardAt;
@@ -68,6 +69,7 @@ public final class Controller {
         plan = new Plan(layout, roster);
         Placer placer = new Placer(plan, ring, settings.getInt(Setting.MOVES_PER_NODE), random);
         safePoint = new SafePoint(layout, settings);
+        clock = new ClusterClock(layout, settings, nowMillis);
         holds = new Holds(layout.holds(), safePoint::fence);
         facts = new Facts(plan, safePoint);
         splitter = new Splitter(plan, settings);
@@ -79,7 +81,8 @@ public final class Controller {
         balancer = new Balancer(plan, ring, placer, splitter, tolerance);
         leaderBalancer = new LeaderBalancer(plan, ring, placer, splitter, tolerance);
         catalog = new ObserverCatalog(layout);
-        jobs = new Jobs(layout, catalog, new SweepPasses(layout, catalog, safePoint::fence, () -> now));
+        jobs = new Jobs(
+                layout, catalog, new SweepPasses(layout, catalog, safePoint::fence, () -> now, clock::wallMillis));
         retirement = new Retirement(plan, roster);
         slowNodes = new SlowNodes(roster, settings);
         reconfiguration = new Reconfiguration(layout.parameters());
@@ -94,6 +97,7 @@ public final class Controller {
         if (!tooOld && roster.hear(report, now)) {
             slowNodes.hear(roster.get(report.getMember().getId()), report.getVitals());
             collectable = report.getCollectable() != 0 ? report.getCollectable() : collectable;
+            clock.hear(report, nowMillis);
             jobs.hear(report);
             for (GroupFact fact : report.getGroupsList()) {
                 if (fact.getGroup() == Groups.ORACLE) {
@@ -235,5 +239,6 @@ public final class Controller {
     private void advanceClock(long nowMillis) {
         now += Math.clamp(nowMillis - lastCallMillis, 0, settings.get(Setting.REPORT_MILLIS));
         lastCallMillis = nowMillis;
+        clock.advance(nowMillis);
     }
 }

@@ -8,7 +8,6 @@ import io.lhstore.protocol.SweepPlans;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
-import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Report;
 import io.lhstore.protocol.wire.Request;
@@ -47,12 +46,10 @@ final class SweepPasses implements JobKind {
     private final ObserverCatalog catalog;
     private final LongSupplier fence;
     private final LongSupplier clock;
+    private final LongSupplier wallMillis;
 
     /** By the jobs' rounds. */
     private final Map<Long, Watch> watches = new HashMap<>();
-
-    /** The time of day that each node last reported. */
-    private final Map<Integer, Long> wallMillis = new HashMap<>();
 
     private static final class Watch {
         SweepTally tally;
@@ -67,15 +64,16 @@ final class SweepPasses implements JobKind {
         }
     }
 
-    SweepPasses(Layout layout, ObserverCatalog catalog, LongSupplier fence, LongSupplier clock) {
+    SweepPasses(
+            Layout layout, ObserverCatalog catalog, LongSupplier fence, LongSupplier clock, LongSupplier wallMillis) {
         this.layout = layout;
         this.catalog = catalog;
         this.fence = fence;
         this.clock = clock;
+        this.wallMillis = wallMillis;
     }
 
     void hear(Report report) {
-        wallMillis.put(report.getMember().getId(), report.getWallMillis());
         for (SweepReport sweep : report.getSweepsList()) {
             Watch watch = watches.get(sweep.getRound());
             if (watch != null) {
@@ -181,7 +179,7 @@ final class SweepPasses implements JobKind {
         SweepTask task = job.getSweep().getTask();
         long writtenBefore = timestamp;
         if (task.getAction() == Action.EXPIRE) {
-            long wall = majorityWallMillis();
+            long wall = wallMillis.getAsLong();
             if (wall == 0) {
                 return;
             }
@@ -200,16 +198,6 @@ final class SweepPasses implements JobKind {
                 .setLease(timestamp + LEASE)
                 .clearPosition();
         watch.tally = new SweepTally(job);
-    }
-
-    /** The latest time of day that most nodes have reached, or 0. */
-    private long majorityWallMillis() {
-        long[] times = layout.members().stream()
-                .filter(member -> member.getState() != Member.State.REMOVED)
-                .mapToLong(member -> wallMillis.getOrDefault(member.getId(), 0L))
-                .sorted()
-                .toArray();
-        return times[(times.length - 1) / 2];
     }
 
     /** Progress goes into the table only with a renewal, since every client fetches each change of that. */

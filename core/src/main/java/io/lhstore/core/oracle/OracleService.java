@@ -23,9 +23,6 @@ import java.util.Queue;
  * would be too low. A reader may be told of them before that, so that its first read and the round overlap.
  */
 public final class OracleService implements Service {
-    /** A clock beyond this is broken, and following it would use up the timestamps. */
-    private static final long YEAR_2100_MILLIS = 4_102_444_800_000L;
-
     private final Oracle oracle;
     private final Tenure tenure;
     private final Basics context;
@@ -104,11 +101,14 @@ public final class OracleService implements Service {
     public void tick() {
         // Ahead of the wall clock, time goes on a little slowly: retention still passes, and the two meet again.
         long eighth = Timestamps.ofMillis(context.now() - tickedAt) / 8;
-        next += 7 * eighth;
+        long wall = context.clock.wallOrLater();
+        next += (wall == 0 ? 8 : 7) * eighth;
         stepsLeft = Math.min(lead, stepsLeft + eighth);
         // A key's age is read from its timestamp, so one that lags would have it expire early.
-        if (context.clock.wallOrLater() < YEAR_2100_MILLIS) {
-            advanceTo(Timestamps.ofMillis(context.clock.wallOrLater()));
+        advanceTo(Timestamps.ofMillis(wall));
+        // Release 0.3.0 could raise the fence above the present, and then everything is too old until this.
+        if (context.layout.fence() < Timestamps.LATEST_BELIEVED) {
+            advanceTo(context.layout.fence());
         }
         tickedAt = context.now();
         if (holdPeriod.isDue()) {

@@ -23,9 +23,6 @@ public final class HighWater {
     /** The mark in the log is this far ahead, and is moved when half of that is left. */
     private static final long LEAD = Timestamps.ofMillis(4000);
 
-    /** In the year 2100. What a broken client sends must not use up the timestamps. */
-    private static final long LIMIT = Timestamps.ofMillis(4_102_444_800_000L);
-
     private final Context context;
     private long mark;
     private long logged;
@@ -37,7 +34,7 @@ public final class HighWater {
 
     /** A request or an answer has it. A read leaves no other trace that outlasts a restart. */
     public void note(long timestamp) {
-        if (timestamp > logged - LEAD / 2 && timestamp > 0 && timestamp < LIMIT) {
+        if (timestamp > logged - LEAD / 2 && timestamp > 0 && timestamp < Timestamps.LATEST_BELIEVED) {
             mark = Math.max(mark, timestamp + LEAD);
             if (context.layout.featureLevel() >= FEATURE_LEVEL) {
                 long next = mark;
@@ -55,7 +52,7 @@ public final class HighWater {
     public boolean covers(long snapshot) {
         note(snapshot);
         return snapshot <= durable + Rebuilder.ORACLE_MARGIN
-                || snapshot >= LIMIT
+                || snapshot >= Timestamps.LATEST_BELIEVED
                 || context.layout.featureLevel() < FEATURE_LEVEL;
     }
 
@@ -77,9 +74,13 @@ public final class HighWater {
 
     /** Above all that the node has stored, held, leased or answered, and its clock. */
     long gauge(Replicas replicas) {
-        long highest = Math.max(Math.max(mark, context.layout.fence()), Timestamps.ofMillis(context.clock.wall()));
+        long highest =
+                Math.max(Math.max(mark, context.layout.fence()), Timestamps.ofMillis(context.clock.wallOrLater()));
         for (NamedHold hold : context.layout.holds()) {
-            highest = Math.max(highest, hold.getTimestamp());
+            // A hold may name any timestamp.
+            if (hold.getTimestamp() < Timestamps.LATEST_BELIEVED) {
+                highest = Math.max(highest, hold.getTimestamp());
+            }
         }
         for (ClusterJob job : context.layout.jobs()) {
             highest = Math.max(highest, job.getRestore().getTimestamp());

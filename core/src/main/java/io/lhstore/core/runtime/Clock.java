@@ -1,5 +1,7 @@
 package io.lhstore.core.runtime;
 
+import io.lhstore.protocol.Timestamps;
+
 /** The node's own time. It counts ticks, so a node that was paused does not take the pause for others' silence. */
 public final class Clock {
     private static final int PAUSE_STEPS = 7;
@@ -55,9 +57,16 @@ public final class Clock {
         return witnessed;
     }
 
-    /** The later of this clock and the middle one of those that it hears, so that one slow clock does not hold it back. */
+    /**
+     * The later of this clock and the middle one of those that it hears, so that one slow clock does not hold it back.
+     * Failing those, the slowest. 0 if all are beyond belief.
+     */
     public long wallOrLater() {
-        return Math.max(wall, median);
+        return Math.max(believed(witnessed), Math.max(believed(wall), believed(median)));
+    }
+
+    private static long believed(long millis) {
+        return Timestamps.ofMillis(millis) < Timestamps.LATEST_BELIEVED ? millis : 0;
     }
 
     /** Of this clock and those of the nodes whose beats it hears. */
