@@ -1,5 +1,6 @@
 package io.lhstore.server;
 
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -57,7 +58,7 @@ class FullHeapTest {
 
     @Test
     void smallLocksAreRefusedBeforeTheyFillTheHeap() throws IOException {
-        up(1, Map.of());
+        up(1, 1, Map.of());
         boolean isFull = false;
         for (int transaction = 0; transaction < 16 && !isFull; transaction++) {
             String prefix = transaction + "-";
@@ -74,7 +75,7 @@ class FullHeapTest {
 
     @Test
     void theLargestTransactionsLocksAreSentAndLoadedAgain() throws IOException {
-        up(3, Map.of("checkpoint-bytes", "8MiB"));
+        up(3, 1, Map.of("checkpoint-bytes", "8MiB"));
         assertThat(lock(i -> key("row", "%020d".formatted(i)), 640)).isTrue();
 
         cluster.kill(3);
@@ -84,14 +85,33 @@ class FullHeapTest {
             }
         }
         cluster.start(3);
-        patiently().until(this::allHaveTheLocks);
+        patiently().until(() -> allHave(Limits.TRANSACTION_KEYS));
 
         IntStream.rangeClosed(1, 3).forEach(cluster::kill);
         IntStream.rangeClosed(1, 3).forEach(cluster::start);
-        patiently().until(this::allHaveTheLocks);
+        patiently().until(() -> allHave(Limits.TRANSACTION_KEYS));
     }
 
-    private boolean allHaveTheLocks() throws IOException {
+    @Test
+    void aNodeThatMissedLargeTransactionsInSeveralBucketsCatchesUp() {
+        up(3, 12, Map.of("lock-expiry-millis", "1500", "repair-millis", "600000"));
+        cluster.kill(3);
+        byte[] value = new byte[1_000_000];
+        new Random(1).nextBytes(value);
+        try (Store store = cluster.builder().timeout(Duration.ofMinutes(2)).connect()) {
+            for (String row : List.of("a", "b", "c", "d", "e")) {
+                store.transact(tx -> {
+                    IntStream.range(0, 64).forEach(column -> tx.put(Key.of(row, "c" + column), value));
+                    return null;
+                });
+            }
+        }
+
+        cluster.start(3);
+        patiently().until(() -> allHave(0));
+    }
+
+    private boolean allHave(long locks) throws IOException {
         long led = 0;
         for (int node = 1; node <= cluster.size(); node++) {
             NodeInfo info = inspect(node);
@@ -100,12 +120,12 @@ class FullHeapTest {
             }
             led += info.getLockCount();
         }
-        return led == Limits.TRANSACTION_KEYS;
+        return led == locks;
     }
 
     @Test
     void aSmallLockDoesNotKeepTheLargeValuesOfItsLogEntry() throws IOException {
-        up(1, Map.of());
+        up(1, 1, Map.of());
         long slow = timestamp();
         try (Caller caller = call(1)) {
             for (int round = 0; round < 400; round++) {
@@ -128,7 +148,7 @@ class FullHeapTest {
 
     @Test
     void aCommitThatFillsAFrameIsCoordinated() throws IOException {
-        up(1, Map.of());
+        up(1, 1, Map.of());
         try (Caller caller = call(1)) {
             assertThat(settle(caller, List.of(commit("row", 305)))).isTrue();
         }
@@ -141,7 +161,7 @@ class FullHeapTest {
 
     @Test
     void aLongCommitIsRefusedUnparsedBesideTheLargestTransaction() throws IOException {
-        up(1, Map.of());
+        up(1, 1, Map.of());
         assertThat(lock(i -> key("row", "%020d".formatted(i)), 640)).isTrue();
 
         try (Caller caller = call(1)) {
@@ -156,12 +176,12 @@ class FullHeapTest {
         }
     }
 
-    private void up(int nodes, Map<String, String> settings) {
+    private void up(int nodes, int buckets, Map<String, String> settings) {
         cluster = LocalCluster.at(folder);
         cluster.up(LocalCluster.Options.forTests()
                 .nodes(nodes)
                 .replicas(nodes)
-                .buckets(1)
+                .buckets(buckets)
                 .set(Map.of("lock-expiry-millis", "600000", "leaders-per-node", "1"))
                 .set(settings));
     }

@@ -20,6 +20,8 @@ import java.util.Arrays;
 final class LockMemory {
     private static final int LOOKS_PER_LIMIT = 32;
 
+    final LockIntake intake;
+
     private final Context context;
     private final Replicas replicas;
     private final Coordination coordination;
@@ -38,6 +40,7 @@ final class LockMemory {
         this.replicas = replicas;
         this.coordination = coordination;
         this.network = network;
+        intake = new LockIntake(context, replicas);
         period = context.every(Setting.HEARTBEAT_MILLIS);
         patienceMillis = context.settings.get(Setting.WAIT_MILLIS) / 2;
         limit = context.settings.get(Setting.LOCK_BYTES);
@@ -56,7 +59,9 @@ final class LockMemory {
                 lockBytes += bucket.lockBytes() + replica.raft().unappliedBytes();
             }
         }
-        long free = room - lockBytes - coordination.heldBytes();
+        long held = lockBytes + intake.reservedBytes() + context.unsentLockBytes + coordination.heldBytes();
+        intake.review(lockBytes, held);
+        long free = room - held;
         network.admitCommits(coordination.hasRoom() ? free : 0);
         context.peers.noteLocks(
                 context.self(), lockBytes <= limit / 2 && free >= 0 ? LockRule.OPEN : rule(lockBytes, free < 0));

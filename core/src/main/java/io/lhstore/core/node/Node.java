@@ -241,7 +241,11 @@ public final class Node {
 
     private void receiveFromPeer(int from, Frame frame) {
         context.peers.heard(frame, context.now());
-        frame.getRaftList().forEach(message -> replicas.receive(from, message));
+        frame.getRaftList().forEach(message -> {
+            if (!lockMemory.intake.putsOff(message)) {
+                replicas.receive(from, message);
+            }
+        });
         frame.getResponsesList().forEach(response -> highWater.note(response.getTimestamp()));
         frame.getRequestsList().forEach(request -> highWater.note(request.getTimestamp()));
         frame.getResponsesList().forEach(router::answered);
@@ -250,7 +254,7 @@ public final class Node {
             switch (message.getKindCase()) {
                 case REPORT -> reporter.onReport(message.getReport());
                 case DIRECTIVE -> reporter.onDirective(message.getDirective());
-                case SNAPSHOT_PART -> replicas.receive(from, message.getSnapshotPart(), context.disk.isFull());
+                case SNAPSHOT_PART -> lockMemory.intake.receive(from, message.getSnapshotPart());
                 case PROBE -> reporter.onProbe(from, message.getProbe());
                 case SNAPSHOT_ACK -> replicas.receive(message.getSnapshotAck());
                 case JOIN, WELCOME, PLEDGE_REQUEST, PLEDGE, KIND_NOT_SET -> {}

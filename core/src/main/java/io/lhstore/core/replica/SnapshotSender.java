@@ -84,13 +84,6 @@ final class SnapshotSender {
                 || transfers.stream().anyMatch(transfer -> transfer.replica == replica);
     }
 
-    /** The locks that are over, and that only its transfers still keep. */
-    long keptBytes() {
-        return transfers.stream()
-                .mapToLong(transfer -> transfer.unsentState.keptBytes())
-                .sum();
-    }
-
     void describe(GroupFact.Builder fact) {
         for (Transfer transfer : transfers) {
             if (transfer.destination.group == fact.getGroup()) {
@@ -109,6 +102,9 @@ final class SnapshotSender {
     }
 
     void tick() {
+        context.unsentLockBytes = transfers.stream()
+                .mapToLong(transfer -> transfer.unsentState.keptBytes())
+                .sum();
         long earned = bytesPerSecond * (context.now() - allowanceAt) / 1000;
         allowance = Math.min(Math.max(partBytes, earned), allowance + earned);
         allowanceAt = context.now();

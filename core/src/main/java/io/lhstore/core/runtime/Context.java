@@ -23,6 +23,9 @@ public final class Context extends PeerContext {
     private long safePoint;
     private long deletionsFrom;
 
+    /** The locks that are over, and that only the snapshots which this node is sending still keep. */
+    public long unsentLockBytes;
+
     public Context(Settings settings, Environment environment) {
         super(settings, environment);
 

@@ -1,0 +1,103 @@
+package io.lhstore.core.node;
+
+import io.lhstore.core.replica.Machine;
+import io.lhstore.core.replica.Replica;
+import io.lhstore.core.replica.Replicas;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Locks;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.protocol.wire.SnapshotPart;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Paces the locks that come to a node without its having had a say: in the entries that it missed, and in snapshots.
+ * Each bucket's had room in their day, but the days differ. Leaders send again what is put off here.
+ */
+final class LockIntake {
+    private final Context context;
+    private final Replicas replicas;
+    private final long limit;
+    private final long most;
+    private final long forgetMillis;
+
+    /** By bucket, when it was last sent entries that were not the newest. */
+    private final Map<Integer, Long> behindAt = new TreeMap<>();
+
+    /** By bucket, the locks of the snapshot that it is installing. */
+    private final Map<Integer, Long> reserved = new TreeMap<>();
+
+    private long heldBytes;
+    private boolean crowded;
+
+    /** The one bucket that catches up while the memory is crowded, if any. */
+    private int goesOn;
+
+    LockIntake(Context context, Replicas replicas) {
+        this.context = context;
+        this.replicas = replicas;
+        limit = context.settings.get(Setting.LOCK_BYTES);
+        most = Locks.room(context.settings) + limit / 4;
+        forgetMillis = context.settings.get(Setting.WAIT_MILLIS);
+    }
+
+    /** What the locks of snapshots on their way here take, or are about to. */
+    long reservedBytes() {
+        reserved.keySet().removeIf(group -> !replicas.obtain(group).isInstalling());
+        return reserved.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    /** The one with the most locks has the least to go until they end. It waits only for the locks of current work. */
+    void review(long lockBytes, long heldBytes) {
+        this.heldBytes = heldBytes;
+        crowded = lockBytes > limit;
+        behindAt.values().removeIf(at -> context.now() - at > forgetMillis);
+        goesOn = -1;
+        long current = heldBytes;
+        for (int group : behindAt.keySet()) {
+            current -= lockBytes(group);
+            goesOn = goesOn < 0 || lockBytes(group) > lockBytes(goesOn) ? group : goesOn;
+        }
+        if (heldBytes > most && current > limit / 2) {
+            goesOn = -1;
+        }
+    }
+
+    boolean putsOff(RaftMessage message) {
+        boolean behind = message.getEntriesCount() > 0
+                && message.getCommit() > message.getIndex() + message.getEntriesCount()
+                && Groups.isBucket(message.getGroup());
+        if (behind) {
+            behindAt.put(message.getGroup(), context.now());
+        }
+        return behind && crowded && message.getGroup() != goesOn;
+    }
+
+    /** A few locks, or a few beside it, never keep a snapshot out. */
+    void receive(int from, SnapshotPart part) {
+        int group = part.getGroup();
+        long offered = part.getLockBytes();
+        if (offered > limit / 4) {
+            long others = heldBytes - lockBytes(group);
+            if (others > limit / 4 && others + offered > most) {
+                return;
+            }
+        }
+        replicas.receive(from, part, context.disk.isFull());
+        Replica replica = offered > 0 ? replicas.find(group) : null;
+        if (replica != null && replica.isInstalling()) {
+            heldBytes += offered - reserved.getOrDefault(group, 0L);
+            reserved.put(group, offered);
+        }
+    }
+
+    private long lockBytes(int group) {
+        Replica replica = replicas.find(group);
+        Machine machine = replica == null ? null : replica.machine();
+        return replica == null || machine == null
+                ? reserved.getOrDefault(group, 0L)
+                : machine.lockBytes() + replica.raft().unappliedBytes();
+    }
+}
