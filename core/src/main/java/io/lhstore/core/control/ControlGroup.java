@@ -14,8 +14,8 @@ import io.lhstore.protocol.wire.Table;
 public final class ControlGroup implements Machine {
     private final Layout layout = new Layout();
 
-    public ControlGroup(ByteString state) {
-        layout.apply(Messages.parse(Table.parser(), state));
+    public ControlGroup(Table state) {
+        layout.apply(state);
     }
 
     @Override

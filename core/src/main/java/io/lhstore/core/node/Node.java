@@ -1,6 +1,6 @@
 package io.lhstore.core.node;
 
-import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.control.ControlGroup;
 import io.lhstore.core.io.Environment;
@@ -12,7 +12,6 @@ import io.lhstore.core.recovery.HighWater;
 import io.lhstore.core.recovery.RecoveryDuties;
 import io.lhstore.core.replica.Machine;
 import io.lhstore.core.replica.Replicas;
-import io.lhstore.core.replica.States;
 import io.lhstore.core.routing.Admission;
 import io.lhstore.core.routing.Coordination;
 import io.lhstore.core.routing.Directory;
@@ -26,6 +25,8 @@ import io.lhstore.protocol.Coordinator;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.BucketState;
+import io.lhstore.protocol.wire.Ceiling;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
@@ -33,6 +34,7 @@ import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.protocol.wire.Table;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -339,11 +341,11 @@ public final class Node {
         return true;
     }
 
-    private Machine load(int group, ByteString state) {
+    private Machine load(int group, MessageLite state) {
         return switch (group) {
-            case Groups.CONTROL -> new ControlGroup(state);
-            case Groups.ORACLE -> new Oracle(state);
-            default -> new Bucket(group, States.bucket(state), context.rows, bucketServices::open);
+            case Groups.CONTROL -> new ControlGroup((Table) state);
+            case Groups.ORACLE -> new Oracle((Ceiling) state);
+            default -> new Bucket(group, (BucketState) state, context.rows, bucketServices::open);
         };
     }
 

@@ -14,8 +14,8 @@ import java.util.List;
 public final class Oracle implements Machine {
     private Ceiling ceiling;
 
-    public Oracle(ByteString state) {
-        ceiling = decode(state);
+    public Oracle(Ceiling state) {
+        ceiling = state;
     }
 
     long ceiling() {
@@ -33,7 +33,7 @@ public final class Oracle implements Machine {
 
     @Override
     public void apply(ByteString command, Replica replica) {
-        Ceiling proposed = decode(command);
+        Ceiling proposed = Messages.parse(Ceiling.parser(), command);
         if (proposed.getTimestamp() > ceiling()) {
             ceiling = proposed;
         }
@@ -47,9 +47,5 @@ public final class Oracle implements Machine {
     @Override
     public Service serve(Tenure tenure) {
         return new OracleService(this, tenure);
-    }
-
-    private static Ceiling decode(ByteString bytes) {
-        return Messages.parse(Ceiling.parser(), bytes);
     }
 }

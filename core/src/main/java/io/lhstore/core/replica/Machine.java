@@ -7,9 +7,9 @@ import java.util.List;
 
 /** A group's replicated state: a bucket, the table, or the oracle's ceiling. */
 public interface Machine {
-    /** Builds a machine from the bytes of what {@link #save} gave. */
+    /** Builds a machine from what {@link #save} gave. */
     interface Loader {
-        Machine load(int group, ByteString state);
+        Machine load(int group, MessageLite state);
     }
 
     void apply(ByteString command, Replica replica);

@@ -191,7 +191,7 @@ public final class Rebuilder {
 
     /** The halves that the bucket has split off since are rebuilt from the same rows if they are lost too. */
     private void rebuild(Replica replica, MessageLite survived, int level) {
-        Machine bucket = replicas.loader.load(replica.group(), survived.toByteString());
+        Machine bucket = replicas.loader.load(replica.group(), survived);
         Map<Integer, MessageLite> children = new TreeMap<>();
         while (bucket.level() < level) {
             children.put(Lh.child(replica.group(), bucket.level()), bucket.splitOff());

@@ -197,7 +197,9 @@ public final class Replica {
     /** The rows are in place. */
     public void install(Snapshot snapshot) {
         log(LogRecord.newBuilder().setInstalled(snapshot));
-        adopt(snapshot.getPoint(), replicas.loader.load(group, snapshot.getState()));
+        // The heap may have no room for the locks of both.
+        machine = null;
+        adopt(snapshot.getPoint(), replicas.loader.load(group, States.parse(group, snapshot.getState())));
     }
 
     /** Only for a group that is about to be rebuilt: no quorum has said that all of it is committed. */
@@ -220,14 +222,16 @@ public final class Replica {
     void beginGeneration(long first, MessageLite state) {
         note(Kind.MOVES, () -> "rebuilt on this node alone, giving up whatever followed entry " + raft.applied());
         raft.adopt(first);
-        install(Snapshot.newBuilder()
+        Snapshot snapshot = Snapshot.newBuilder()
                 .setPoint(LogPoint.newBuilder()
                         .setIndex(first)
                         .setTerm(first)
                         .setConfigurationIndex(first)
                         .setConfiguration(Configuration.newBuilder().addVoters(context.self())))
-                .setState(state.toByteString())
-                .build());
+                .setState(Encoding.of(state).toByteString())
+                .build();
+        log(LogRecord.newBuilder().setInstalled(snapshot));
+        adopt(snapshot.getPoint(), replicas.loader.load(group, state));
         if (raft.isEmptied()) {
             setEmptied(false);
         }
@@ -248,7 +252,7 @@ public final class Replica {
     void restore(Checkpoint.Replica saved) {
         intactLevel = saved.getIntactLevel();
         if (saved.hasState()) {
-            adopt(saved.getRaft().getBase(), replicas.loader.load(group, saved.getState()));
+            adopt(saved.getRaft().getBase(), replicas.loader.load(group, States.parse(group, saved.getState())));
         } else if (saved.hasInstalling()) {
             claim(saved.getInstalling());
         }

@@ -4,10 +4,14 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.ExtensionRegistryLite;
+import com.google.protobuf.MessageLite;
 import com.google.protobuf.WireFormat;
 import io.lhstore.core.runtime.Messages;
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.BucketState;
+import io.lhstore.protocol.wire.Ceiling;
 import io.lhstore.protocol.wire.Command;
+import io.lhstore.protocol.wire.Table;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,11 +19,15 @@ import java.util.List;
 import java.util.Map;
 
 /** Decodes what {@link Machine#save} gave. A bucket's locks may take half the heap, so they are read one at a time. */
-public final class States {
+final class States {
     private States() {}
 
-    public static BucketState bucket(ByteString state) {
-        return Messages.decode(() -> bucket(CodedInputStream.newInstance(state.newInput())));
+    static MessageLite parse(int group, ByteString state) {
+        return switch (group) {
+            case Groups.CONTROL -> Messages.parse(Table.parser(), state);
+            case Groups.ORACLE -> Messages.parse(Ceiling.parser(), state);
+            default -> Messages.decode(() -> bucket(CodedInputStream.newInstance(state.newInput())));
+        };
     }
 
     @SuppressWarnings("deprecation") // Nothing else copies a field without knowing it.
