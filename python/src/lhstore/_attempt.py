@@ -265,6 +265,9 @@ class Attempt:
         return response
 
     async def _ask_for_start(self, request: Message) -> Message:
+        if not self._cluster.generation:
+            # Another task is still opening the store.
+            await self._cluster.find_nodes()
         while True:
             self._generation = self._cluster.generation
             try:

@@ -13,6 +13,8 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,6 +31,15 @@ final class BulkCommands {
             throw new BadInputException(file + " is a folder, not a file");
         }
         return file.equals(STANDARD_STREAM) ? System.in : Files.newInputStream(file);
+    }
+
+    /** Whether it leads through /proc, as /dev/stdout and /dev/fd/3 do. */
+    private static boolean isOpenDescriptor(Path file) throws IOException {
+        if (!Files.isSymbolicLink(file)) {
+            return false;
+        }
+        Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent()).toRealPath();
+        return folder.startsWith("/proc") || isOpenDescriptor(folder.resolve(Files.readSymbolicLink(file)));
     }
 
     @Command(
@@ -53,13 +64,13 @@ final class BulkCommands {
                 Progress progress = new Progress(System.err, "exported");
                 if (file.equals(STANDARD_STREAM)) {
                     JsonLines.export(snapshot, scan, new Stdout(), progress);
-                } else if (Files.isRegularFile(file) || Files.notExists(file)) {
+                } else if (Files.notExists(file) || (Files.isRegularFile(file) && !isOpenDescriptor(file))) {
                     Durable.write(
                             Files.exists(file) ? file.toRealPath() : file,
                             out -> JsonLines.export(snapshot, scan, out, progress));
                 } else {
-                    // A pipe or a device must be written to, not replaced.
-                    try (OutputStream out = Files.newOutputStream(file)) {
+                    // A pipe, a device or a file that the shell has opened must be written to, not replaced.
+                    try (OutputStream out = Files.newOutputStream(file, StandardOpenOption.APPEND)) {
                         JsonLines.export(snapshot, scan, out, progress);
                     }
                 }

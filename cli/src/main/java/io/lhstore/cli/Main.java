@@ -102,6 +102,8 @@ public final class Main {
         styleHelp(program);
         // A key may start with @, and must not be taken for a file of arguments.
         return program.setExpandAtFiles(false)
+                // Or the value -hello would ask for help, and the command would exit 0.
+                .setPosixClusteredShortOptionsAllowed(false)
                 .setParameterExceptionHandler((failure, _) -> badUsage(failure))
                 .setExecutionExceptionHandler(
                         (failure, _, _) -> Exit.of(failure).report());

@@ -19,6 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -39,6 +40,7 @@ import picocli.CommandLine.Mixin;
 final class TxnCommand implements Callable<Integer> {
     static final String STATEMENTS =
             "get ROW [COLUMN], put ROW [COLUMN] VALUE, delete ROW [COLUMN], list ROW [PREFIX], commit, rollback";
+    private static final Pattern BLANK_OR_COMMENT = Pattern.compile("\\s*+(#|\\z)");
     private static final byte[] EMPTY = new byte[0];
 
     /** With every byte escaped. */
@@ -84,7 +86,7 @@ final class TxnCommand implements Callable<Integer> {
                     break;
                 }
                 try {
-                    execute(store, number, (number == 1 ? line.replaceFirst("^\uFEFF", "") : line).strip());
+                    execute(store, number, number == 1 ? line.replaceFirst("^\uFEFF", "") : line);
                 } catch (BadInputException | LimitExceededException e) {
                     if (!typed) {
                         throw new BadInputException(
@@ -123,7 +125,7 @@ final class TxnCommand implements Callable<Integer> {
     }
 
     private void execute(Store store, long number, String line) throws IOException {
-        if (line.isEmpty() || line.startsWith("#")) {
+        if (BLANK_OR_COMMENT.matcher(line).lookingAt()) {
             return;
         }
         List<byte[]> words = Escapes.words(line);

@@ -205,6 +205,40 @@ class WholeOrNothingTest {
         assertThat(Exit.of(new IllegalStateException("a bug")).code()).isEqualTo(5);
     }
 
+    @Test
+    void anExportToAnOpenDescriptorAddsToItsFile() throws Exception {
+        write(tx -> tx.put(Key.of("appended"), new byte[0]));
+        Path all = Files.writeString(folder.resolve("all"), "earlier\n");
+        Process export = cli.process(List.of("export", "/dev/stdout", "--row-prefix", "appended"))
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(all.toFile()))
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+
+        assertThat(export.waitFor()).isZero();
+        assertThat(all).content().startsWith("earlier\n").contains("appended");
+    }
+
+    @Test
+    void txnKeepsAWideSpaceAtTheEndOfALine() {
+        cli.piped(" put tokyo kept\u3000 \ncommit\ndelete tokyo\u3000\ncommit\n \t\n", "txn")
+                .ok();
+        assertThat(cli.run("get", "tokyo").ok()).isEqualTo("kept\u3000\n");
+    }
+
+    @Test
+    void aValueThatBeginsLikeTheHelpOptionIsNotTakenForIt() {
+        cli.run("put", "greeting", "-hello").fails(2, "-hello");
+    }
+
+    @Test
+    void halfACharacterNamesNoKey() {
+        String cut = "a\uD83D";
+        assertThatThrownBy(() -> Key.of(cut)).hasMessageContaining("surrogate");
+        assertThatThrownBy(() -> Key.of("row", cut)).hasMessageContaining("surrogate");
+        assertThatThrownBy(() -> Scan.all().rowPrefix(cut)).hasMessageContaining("surrogate");
+        assertThatThrownBy(() -> Sweep.Task.delete().rowPrefix(cut)).hasMessageContaining("surrogate");
+    }
+
     private static Combiner combiner(String name) {
         Combiner combiner = new Combiner(store, name);
         combiner.define();

@@ -22,7 +22,7 @@ public final class Key {
 
     /** The row's empty column. */
     public static Key of(String row) {
-        return of(row.getBytes(UTF_8));
+        return of(Keys.utf8(row));
     }
 
     /** The row's empty column. */
@@ -31,7 +31,7 @@ public final class Key {
     }
 
     public static Key of(String row, String column) {
-        return of(row.getBytes(UTF_8), column.getBytes(UTF_8));
+        return of(Keys.utf8(row), Keys.utf8(column));
     }
 
     /** Throws {@link LimitExceededException} if the row or the column is too long. */

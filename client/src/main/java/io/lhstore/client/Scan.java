@@ -1,7 +1,5 @@
 package io.lhstore.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
@@ -62,7 +60,7 @@ public final class Scan {
     }
 
     public Scan rowPrefix(String prefix) {
-        return rowPrefix(prefix.getBytes(UTF_8));
+        return rowPrefix(Keys.utf8(prefix));
     }
 
     public Scan columnPrefix(byte[] prefix) {
@@ -74,7 +72,7 @@ public final class Scan {
     }
 
     public Scan columnPrefix(String prefix) {
-        return columnPrefix(prefix.getBytes(UTF_8));
+        return columnPrefix(Keys.utf8(prefix));
     }
 
     /** Goes on where a scan stopped that gave this key last. The key need not exist. */

@@ -1,7 +1,6 @@
 package io.lhstore.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import io.lhstore.protocol.Keys;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
@@ -33,7 +32,7 @@ public interface Snapshot extends AutoCloseable {
 
     /** As {@link #list(byte[], byte[])}, from UTF-8. */
     default Stream<Entry> list(String row, String columnPrefix) {
-        return list(row.getBytes(UTF_8), columnPrefix.getBytes(UTF_8));
+        return list(Keys.utf8(row), Keys.utf8(columnPrefix));
     }
 
     /** Goes on where a listing stopped: only the columns above {@code afterColumn}, which is a whole column. */
@@ -41,7 +40,7 @@ public interface Snapshot extends AutoCloseable {
 
     /** As {@link #list(byte[], byte[], byte[])}, from UTF-8. */
     default Stream<Entry> list(String row, String columnPrefix, String afterColumn) {
-        return list(row.getBytes(UTF_8), columnPrefix.getBytes(UTF_8), afterColumn.getBytes(UTF_8));
+        return list(Keys.utf8(row), Keys.utf8(columnPrefix), Keys.utf8(afterColumn));
     }
 
     /** Every key once, fetched as for {@link #list}. Rows come in hash order, each with its columns in order. */

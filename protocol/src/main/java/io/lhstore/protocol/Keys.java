@@ -1,5 +1,7 @@
 package io.lhstore.protocol;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
@@ -19,6 +21,14 @@ public final class Keys {
     private static final Hasher64 XXH3 = Hashing.xxh3_64();
 
     private Keys() {}
+
+    /** A row, a column or a prefix. {@code getBytes} would turn half a character into "?", and so name another key. */
+    public static byte[] utf8(String text) {
+        if (!UTF_8.newEncoder().canEncode(text)) {
+            throw new IllegalArgumentException("a row or column holds half of a surrogate pair: give it as bytes");
+        }
+        return text.getBytes(UTF_8);
+    }
 
     public static long hashOfRow(byte[] row) {
         return XXH3.hashBytesToLong(row);

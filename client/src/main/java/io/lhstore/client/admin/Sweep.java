@@ -1,8 +1,7 @@
 package io.lhstore.client.admin;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask;
@@ -67,7 +66,7 @@ public record Sweep(long id, String task, State state, long timestamp, int perce
         }
 
         public Task rowPrefix(String prefix) {
-            return rowPrefix(prefix.getBytes(UTF_8));
+            return rowPrefix(Keys.utf8(prefix));
         }
 
         public Task columnPrefix(byte[] prefix) {
@@ -75,7 +74,7 @@ public record Sweep(long id, String task, State state, long timestamp, int perce
         }
 
         public Task columnPrefix(String prefix) {
-            return columnPrefix(prefix.getBytes(UTF_8));
+            return columnPrefix(Keys.utf8(prefix));
         }
 
         /** Only counts the keys, once. */

@@ -1,12 +1,11 @@
 package io.lhstore.client.recipes;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
+import io.lhstore.protocol.Keys;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -32,7 +31,7 @@ public final class Counter {
 
     public Counter(Store store, String row) {
         this.store = store;
-        this.row = row.getBytes(UTF_8);
+        this.row = Keys.utf8(row);
         this.base = Key.of(row);
     }
 
