@@ -119,7 +119,20 @@ final class Resolver {
                         .setHeld(lock.getStart() >= cells.doubt())
                         .setWait(wait))
                 .build();
-        context.questions.add(new PeerContext.Question(check, tenure.whileLasting(answer)));
+        context.questions.add(new PeerContext.Question(check, tenure.whileLasting(told -> believe(told, answer))));
+    }
+
+    /**
+     * A primary that has forgotten a commit says "rolled back", on this leader's word that the lock is still held. That
+     * word is good only if it still leads afterwards. Until then it must not even propose the rollback: a recovery would
+     * take that from its log.
+     */
+    private void believe(Response.Builder told, Consumer<Response.Builder> answer) {
+        if (told.getCode() == Code.ROLLED_BACK) {
+            tenure.confirm(() -> answer.accept(told));
+        } else {
+            answer.accept(told);
+        }
     }
 
     private void settle(Cell cell, long start, Response.Builder answer) {
