@@ -38,6 +38,14 @@ public final class Excused {
         return isInForce() && start >= excusal.getSince();
     }
 
+    /** Whether the commit of a transaction that started then and locked a key there is kept, even if that lock is gone. */
+    public boolean remembers(long position, long start) {
+        return excusal.getBucketsList().stream()
+                .anyMatch(bucket -> bucket.hasSince()
+                        && start >= bucket.getSince()
+                        && Range.of(bucket.getNumber(), bucket.getLevel()).contains(position));
+    }
+
     public boolean contains(long position) {
         for (int level : levels) {
             if (ranges.contains(Range.of(Lh.h(level, Long.reverse(position)), level))) {

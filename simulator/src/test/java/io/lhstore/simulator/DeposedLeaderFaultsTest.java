@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.client.admin.Casualty;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member;
@@ -110,6 +111,11 @@ class DeposedLeaderFaultsTest extends Script {
                 .toList();
         others.forEach(Host::destroy);
         wake.run();
+        eventually(
+                "its bucket is excused too",
+                () -> cluster.layout
+                        .excused()
+                        .contains(Range.of(bucket, Lh.level(BUCKETS)).first()));
         down.forEach(Host::start);
         others.forEach(_ -> cluster.add(Member.Role.ANY));
         seconds(1);
@@ -122,8 +128,8 @@ class DeposedLeaderFaultsTest extends Script {
 
     private int bucketWithout(List<Host> hosts) {
         return IntStream.range(1, BUCKETS)
-                .filter(each ->
-                        hosts.stream().noneMatch(host -> cluster.layout.replicas(each).contains(id(host))))
+                .filter(each -> hosts.stream()
+                        .noneMatch(host -> cluster.layout.replicas(each).contains(id(host))))
                 .findFirst()
                 .orElseThrow();
     }

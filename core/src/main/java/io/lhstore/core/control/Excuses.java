@@ -3,6 +3,7 @@ package io.lhstore.core.control;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.RecoveryPlans;
 import io.lhstore.protocol.wire.Excusal;
 import io.lhstore.protocol.wire.Placement;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ final class Excuses {
     private static final Logger LOG = LoggerFactory.getLogger(Excuses.class);
 
     private static final int FEATURE_LEVEL = 3;
+    private static final int DATED_LEVEL = 4;
 
     /** Every change of the table lists them all. */
     private static final int MOST = 1024;
@@ -55,10 +57,9 @@ final class Excuses {
         for (int bucket = heard.nextClearBit(0); bucket < plan.extent(); bucket = heard.nextClearBit(bucket + 1)) {
             Placement placement = plan.find(bucket);
             if (placement != null) {
-                silent.add(Excusal.Bucket.newBuilder()
-                        .setNumber(bucket)
-                        .setLevel(placement.getLevel())
-                        .build());
+                Excusal.Bucket.Builder entry =
+                        Excusal.Bucket.newBuilder().setNumber(bucket).setLevel(placement.getLevel());
+                silent.add((layout.featureLevel() >= DATED_LEVEL ? entry.setSince(safe) : entry).build());
             }
         }
         heard.clear();
@@ -81,6 +82,10 @@ final class Excuses {
 
     /** Only as a round opens: reports within one must all have left out the same locks, or fewer. */
     void recallHeard() {
+        if (RecoveryPlans.isRunning(layout.recovery())) {
+            // A rebuilt bucket's old locks go by its excusal.
+            return;
+        }
         List<Excusal.Bucket> silent = excusal.getBucketsList().stream()
                 .filter(bucket -> !heard.get(bucket.getNumber()))
                 .toList();

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.core.txn.BucketService;
+import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Request;
@@ -100,7 +101,11 @@ final class OldLocks {
             return;
         }
         Request.Builder check = Request.newBuilder().setKey(lock.getPrimary()).setTimestamp(start);
-        check.getCheckBuilder().setAbort(Request.Check.Abort.ALWAYS);
+        check.getCheckBuilder()
+                .setAbort(Request.Check.Abort.ALWAYS)
+                .setRecovering(true)
+                // That the lock is here shows nothing: a rebuilt bucket may have missed its end.
+                .setHeld(context.layout.excused().remembers(Keys.position(lock.getKey()), start));
         context.questions.add(new PeerContext.Question(check.build(), answer -> {
             if (answer.getCode() == Code.OK || answer.getCode() == Code.ROLLED_BACK) {
                 outcomes.put(start, answer.getTimestamp());

@@ -90,7 +90,13 @@ final class Primaries {
         }
     }
 
-    /** Neither a lock nor the lack of a record shows that such a transaction did not commit. */
+    /** Or from whoever holds its handle. Nodes ask only in order to end their locks. */
+    private static boolean isFromOwner(Request request) {
+        Request.Check check = request.getCheck();
+        return request.hasCommit() || (check.getAbort() == Request.Check.Abort.ALWAYS && !check.getRecovering());
+    }
+
+    /** Nothing shows that such a transaction never committed: even its rollback may be the recovery's. */
     private boolean refusesInDoubt(Call call) {
         if (call.request().getTimestamp() < cells.doubt()) {
             call.reply(
@@ -166,6 +172,9 @@ final class Primaries {
     }
 
     private void tell(Call call, Batch batch, long outcome) {
+        if (outcome == Rows.ROLLED_BACK && isFromOwner(call.request()) && refusesInDoubt(call)) {
+            return;
+        }
         cells.proposals.afterApplied(
                 batch,
                 call,

@@ -1,0 +1,99 @@
+package io.lhstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.client.admin.Casualty;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.simulator.world.Host;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What clients and the report say of the transactions that a lost bucket had a part in. */
+class RecoveredOutcomeFaultsTest extends Script {
+    private static final int BUCKETS = 16;
+
+    private Host survivor;
+    private List<Host> doomed;
+    private String inLost;
+    private String inSound;
+
+    private void startRetaining(long millis) {
+        controlNodes = 3;
+        retentionMillis = millis;
+        settings = settings.with(Setting.FENCE_MILLIS, 500)
+                .with(Setting.REPAIR_MILLIS, 6000)
+                .with(Setting.BALANCE_PERCENT, 1000);
+        start(8, BUCKETS);
+        survivor = followers(0).getFirst();
+        doomed = List.of(leader(0), followers(0).getLast());
+        int sound = IntStream.range(1, BUCKETS)
+                .filter(bucket ->
+                        cluster.layout.replicas(bucket).stream().noneMatch(cluster.layout.replicas(0)::contains))
+                .findFirst()
+                .orElseThrow();
+        inLost = keyIn(0, BUCKETS, "k");
+        inSound = keyIn(sound, BUCKETS, "k");
+    }
+
+    @Test
+    void aCommitThatARecoveryUndidIsNotCalledUncommitted() {
+        startRetaining(600_000);
+        long start = lockBoth(inLost);
+        Runnable reconnect = isolate(survivor.port());
+        long commit = timestamp();
+        assertThat(send(commit(inLost, start, commit)).getCode()).isEqualTo(Code.OK);
+        doomed.forEach(Host::destroy);
+        reconnect.run();
+
+        assertThat(recover()).extracting(Casualty::fate).containsExactly(Casualty.Fate.ROLLED_BACK);
+        someone = client();
+        assertThat(send(settling(inLost, start)).getCode()).isEqualTo(Code.TOO_OLD);
+        assertThat(send(commit(inLost, start, commit)).getCode()).isEqualTo(Code.TOO_OLD);
+    }
+
+    @Test
+    void aRollbackThatTheSurvivorHasIsNotListed() {
+        startRetaining(600_000);
+        long start = lockBoth(inLost);
+        hold(Request.class, request -> request.getCheck().getHeld());
+        assertThat(send(settling(inLost, start)).getCode()).isEqualTo(Code.ROLLED_BACK);
+        world.run(300_000);
+        doomed.forEach(Host::destroy);
+
+        assertThat(recover()).isEmpty();
+        assertThat(locks()).isZero();
+    }
+
+    @Test
+    void aTransactionThatASoundPrimaryRolledBackLongAgoIsNotListed() {
+        startRetaining(2000);
+        long start = lockBoth(inSound);
+        doomed.forEach(Host::destroy);
+        eventually("clean-up passes it", () -> cluster.layout.safePoint() > start + (10_000L << 20));
+
+        assertThat(recover()).isEmpty();
+        assertThat(locks()).isZero();
+    }
+
+    private long lockBoth(String primary) {
+        long start = timestamp();
+        for (String key : List.of(inSound, inLost)) {
+            assertThat(send(prewrite(key, start, primary, "both")).getCode()).isEqualTo(Code.OK);
+        }
+        world.run(200_000);
+        return start;
+    }
+
+    private List<Casualty> recover() {
+        Rescuer rescuer = new Rescuer(cluster);
+        rescuer.recover();
+        return rescuer.casualties;
+    }
+
+    private static Request.Builder settling(String primary, long start) {
+        return request(primary, start).setCheck(Request.Check.newBuilder().setAbort(Request.Check.Abort.ALWAYS));
+    }
+}
