@@ -17,6 +17,7 @@ import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.ErrandState;
 import io.lhstore.protocol.wire.NamedHold;
+import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.PartLabel;
 import io.lhstore.protocol.wire.RestorePlan;
 import java.io.IOException;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -54,7 +56,7 @@ final class BackupJob {
     }
 
     void run() throws IOException {
-        Layout layout = store.admin().copying().layout();
+        Layout layout = store.admin().copying().newestLayout();
         if (isBeingRestored(layout.jobs()) && isStillBeingRestored()) {
             throw new IllegalArgumentException(
                     "nothing was backed up, since the cluster has an unfinished restore: see `lhstore status`");
@@ -133,8 +135,9 @@ final class BackupJob {
                 RecoveryPlans.id(layout.recovery()),
                 snapshot.timestamp(),
                 layout.buckets(),
-                observers(store.admin().copying().layout()),
-                earlier == null ? null : Parent.of(earlier.links().getFirst(), archive));
+                observers(snapshot),
+                earlier == null ? null : Parent.of(earlier.links().getFirst(), archive),
+                Backfill.of(layout.jobs(), snapshot.timestamp(), job.getBackup().getTimestamp() == 0));
     }
 
     /** Each bucket answers for its own history. Asking one first leaves the place empty if the chain has ended. */
@@ -232,8 +235,17 @@ final class BackupJob {
         contents.report(tally);
     }
 
-    private static List<Contents.Observer> observers(Layout layout) {
-        return layout.observers().getObserversList().stream()
+    private List<Contents.Observer> observers(Snapshot snapshot) {
+        List<ObserverDefinition> defined;
+        try {
+            defined = store.admin().copying().observersAt(snapshot.timestamp());
+        } catch (UnavailableException e) {
+            if (!job.getSkipUnavailable()) {
+                throw e;
+            }
+            defined = store.admin().copying().newestLayout().observers().getObserversList();
+        }
+        return defined.stream()
                 .map(observer -> new Contents.Observer(
                         observer.getName(),
                         observer.hasColumnPrefix()
@@ -252,6 +264,10 @@ final class BackupJob {
                         .setLabel(label)
                         .addAllEarlier(earlier)
                         .setTimestamp(plan.timestamp())
+                        .addAllBackfills(Objects.requireNonNullElse(plan.backfills(), List.<Backfill>of()).stream()
+                                .filter(backfill -> backfill.reaches(range))
+                                .map(backfill -> backfill.order(range))
+                                .toList())
                         .setObserved(!plan.observers().isEmpty())
                         .setFirst(range.first())
                         .setLast(range.last()));

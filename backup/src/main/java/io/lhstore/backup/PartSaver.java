@@ -104,12 +104,30 @@ final class PartSaver {
                 Observers.Notification next = pending.next();
                 file.writeNotice(Notices.notice(next.observer(), next.key().encoded()));
             }
+            for (Errand.Save.Backfill backfill : save.getBackfillsList()) {
+                saveOwed(backfill, file);
+            }
             return true;
         } catch (UnavailableException e) {
             if (skipUnavailable) {
                 return false;
             }
             throw e;
+        }
+    }
+
+    private void saveOwed(Errand.Save.Backfill backfill, PartFile file) throws IOException {
+        Scan scan = Scan.all()
+                .positions(backfill.getFirst(), save.getLast())
+                .rowPrefix(backfill.getRowPrefix().toByteArray())
+                .columnPrefix(backfill.getColumnPrefix().toByteArray());
+        Pager pages = store.admin().copying().changes(0, save.getTimestamp(), scan, true);
+        for (List<Response.Entry> entries; (entries = pages.next()) != null; ) {
+            for (Response.Entry entry : entries) {
+                if (entry.getCommit() < backfill.getWrittenBefore()) {
+                    file.writeNotice(Notices.notice(backfill.getObserver(), entry.getKey()));
+                }
+            }
         }
     }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param generation the id of the cluster's last recovery. It is left out if there was none, so that 0.2.0 can take over
  * @param buckets the parts are the buckets of a file of that size, whatever splits later
  * @param parent null for a full backup
+ * @param backfills null if there are none
  */
 record Plan(
         long job,
@@ -21,7 +22,10 @@ record Plan(
         long timestamp,
         int buckets,
         List<Contents.Observer> observers,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Parent parent) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Parent parent,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
+        List<Backfill> backfills) {
     static final String FILE = "plan.json";
 
     long since() {

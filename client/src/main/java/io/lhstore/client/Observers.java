@@ -65,7 +65,7 @@ public interface Observers {
      */
     Worker run(String name, int concurrency, Duration deadline, BiConsumer<Transaction, Key> function);
 
-    /** How many notifications are pending, those being run included. It is 0 for a name that is not defined. */
+    /** How many notifications are pending, those being run included. It is 0 for a name that is not defined. It waits for buckets that have just split to count theirs, and takes their estimates after half of the timeout. */
     long backlog(String name);
 
     /**
@@ -83,8 +83,8 @@ public interface Observers {
     List<Definition> definitions();
 
     /**
-     * The notifications that were pending in the snapshot, which must stay open meanwhile. Some may come twice, and under
-     * a large backlog some later ones may come too. A copy of the snapshot is complete once they are triggered in it.
+     * The notifications that were pending in the snapshot, which must stay open meanwhile. One that was pending twice
+     * may come twice. A copy of the snapshot is complete once they are triggered in it.
      */
     default Stream<Notification> pending(Snapshot snapshot) {
         return pending(snapshot, Range.ALL);

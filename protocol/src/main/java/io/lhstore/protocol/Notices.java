@@ -14,7 +14,8 @@ import java.util.regex.Pattern;
  * <ul>
  *   <li>A <em>notice</em> names one observer's notification of one key. A run deletes it, so two runs conflict.
  *   <li>A <em>trigger</em> is a notice followed by a transaction's start, so that two never conflict.
- *   <li>A <em>page</em> of a bucket's ledger holds a list of notices. The ledger is at the bucket's first position, which
+ *   <li>A {@link Shelved} row is a notification that is not in memory.
+ *   <li>Below feature level 4, a <em>page</em> of a bucket's ledger holds a list of those. The ledger is at the bucket's first position, which
  *       no split takes away. A page that holds spilled notifications is also the notice of its own run.
  * </ul>
  */
@@ -30,6 +31,7 @@ public final class Notices {
     private static final int NAME_AT = KIND_AT + 2;
 
     private static final byte NOTICE = 'N';
+    static final byte SHELVED = 'S';
     private static final byte TRIGGER = 'T';
     private static final byte PAGE = 'L';
 
@@ -104,6 +106,25 @@ public final class Notices {
             case PAGE -> key.size() == restAt(key) + Long.BYTES;
             default -> false;
         };
+    }
+
+    static byte kind(ByteString key) {
+        return key.byteAt(KIND_AT);
+    }
+
+    /** With the length of its rest, so that no other key lies between two rows of one notice. */
+    static ByteString shelved(ByteString notice, byte[] suffix) {
+        int rest = restAt(notice);
+        ByteBuffer key = ByteBuffer.allocate(notice.size() + Short.BYTES + suffix.length);
+        notice.substring(0, rest).copyTo(key);
+        notice.substring(rest).copyTo(key.putShort((short) (notice.size() - rest)));
+        return UnsafeByteOperations.unsafeWrap(
+                key.put(suffix).put(KIND_AT, SHELVED).array());
+    }
+
+    /** The notice of a shelved row's key, from which the suffix is cut. */
+    static ByteString unshelved(ByteString stem) {
+        return encode(Keys.position(stem), NOTICE, observer(stem), stem.substring(restAt(stem) + Short.BYTES));
     }
 
     private static int restAt(ByteString key) {

@@ -8,6 +8,7 @@ import io.lhstore.protocol.Lineages;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RecoveryPlans;
+import io.lhstore.protocol.Shelved;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.Coordinated;
 import io.lhstore.protocol.wire.Frame;
@@ -193,9 +194,9 @@ final class LossCheck {
         return true;
     }
 
-    /** Buckets write the pages of their ledgers by themselves. */
+    /** Buckets write their shelves and ledgers by themselves. */
     private static boolean isPage(ByteString key) {
-        return Notices.isInternal(key) && Notices.isPage(key);
+        return Shelved.is(key) || (Notices.isInternal(key) && Notices.isPage(key));
     }
 
     /** A restore or refill is whole, but for the buckets that were lost and then opened anew. */

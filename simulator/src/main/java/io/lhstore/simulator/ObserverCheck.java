@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.ReservedRows;
+import io.lhstore.protocol.Shelved;
 import io.lhstore.simulator.world.FrameText;
 import io.lhstore.simulator.world.Violation;
 import java.util.HashSet;
@@ -21,6 +23,9 @@ import java.util.stream.IntStream;
 
 /** Judges observers by the versions that reach any disk: no change is lost, and no notification is handled twice. */
 final class ObserverCheck {
+    /** @param shelved the row that brought a change back from the shelf, or empty */
+    private record Event(long commit, ByteString shelved) {}
+
     /** All that was committed about one notice. */
     private static final class Trail {
         final NavigableSet<Long> writes = new TreeSet<>();
@@ -32,7 +37,7 @@ final class ObserverCheck {
         final NavigableMap<Long, Long> runs = new TreeMap<>();
 
         /** The commit timestamps of all those, negative for runs, in the order in which the bucket applied them. */
-        final SequencedSet<Long> applied = new LinkedHashSet<>();
+        final SequencedSet<Event> applied = new LinkedHashSet<>();
 
         @Override
         public String toString() {
@@ -53,6 +58,9 @@ final class ObserverCheck {
      */
     private final Map<Long, Set<String>> pageRuns = new TreeMap<>();
 
+    /** Below feature level 4, a page is in every snapshot that has its oldest notice. */
+    private boolean hasPages;
+
     private long definedBy = Long.MAX_VALUE;
 
     void definedBy(long timestamp) {
@@ -70,7 +78,7 @@ final class ObserverCheck {
             for (ByteString key : opened.keys().stream().filter(isKept).toList()) {
                 Trail trail = trails.computeIfAbsent(Notices.notice(Observing.WATCH, key), _ -> new Trail());
                 trail.writes.add(commit);
-                trail.applied.addFirst(commit);
+                trail.applied.addFirst(new Event(commit, ByteString.EMPTY));
             }
             definedBy = opened.plan().getObserversCount() > 0 ? Math.min(definedBy, commit - 1) : definedBy;
         }
@@ -80,15 +88,24 @@ final class ObserverCheck {
         ByteString key = version.key();
         long start = version.start();
         long commit = version.commit();
-        if (!Notices.isInternal(key)) {
+        if (ReservedRows.isStandIn(key)) {
+            return;
+        } else if (!Notices.isInternal(key)) {
             applied(Notices.notice(Observing.WATCH, key), commit).writes.add(commit);
+        } else if (Shelved.is(key)) {
+            Shelved row = Shelved.of(key);
+            if (!row.isHistory() && version.value() == null) {
+                trails.computeIfAbsent(row.notice(), _ -> new Trail()).applied.add(new Event(row.last(), key));
+            }
         } else if (Notices.isTrigger(key)) {
             applied(Notices.notice(Notices.observer(key), Notices.subject(key)), commit)
                     .triggers
                     .put(commit, start);
         } else if (!Notices.isPage(key)) {
             applied(key, -commit).runs.put(start, commit);
-        } else if (version.value() == null) {
+        } else if (version.value() != null) {
+            hasPages = true;
+        } else {
             pageRuns.computeIfAbsent(start, _ -> new HashSet<>()).add(Notices.observer(key));
         }
     }
@@ -134,6 +151,9 @@ final class ObserverCheck {
             listings.forEach((snapshot, listed) -> Violation.unless(
                     listed.contains(notice) || !isPendingAt(snapshot, trail, changes),
                     () -> "a backup at " + snapshot + " lacks a notification: " + name + ": " + trail));
+            listings.forEach((snapshot, listed) -> Violation.unless(
+                    !listed.contains(notice) || hasPages || changes.lower(snapshot) != null,
+                    () -> "a backup at " + snapshot + " has a later notification: " + name + ": " + trail));
             Violation.unless(
                     hasCauseForEachRun(trail, changes),
                     () -> "a notification was handled twice: " + name + ": " + trail);
@@ -150,10 +170,10 @@ final class ObserverCheck {
 
     /**
      * A run needs a change that it sees, and that the run before did not settle: one that committed after that run's start,
-     * or whose lock was still there when that run was applied.
+     * or whose lock or shelved row was still there when that run was applied.
      */
     private static boolean hasCauseForEachRun(Trail trail, NavigableSet<Long> changes) {
-        List<Long> applied = List.copyOf(trail.applied);
+        List<Long> applied = trail.applied.stream().map(Event::commit).toList();
         long lastStart = 0;
         long lastCommit = 0;
         int runs = 0;
@@ -176,7 +196,7 @@ final class ObserverCheck {
 
     private Trail applied(ByteString notice, long event) {
         Trail trail = trails.computeIfAbsent(notice, _ -> new Trail());
-        trail.applied.add(event);
+        trail.applied.add(new Event(event, ByteString.EMPTY));
         return trail;
     }
 }

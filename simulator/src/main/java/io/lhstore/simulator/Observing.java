@@ -13,6 +13,7 @@ import io.lhstore.client.engine.Writes;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -285,7 +286,7 @@ final class Observing {
         reader.submit(() -> {
             var _ = snapshot.start()
                     .thenCompose(timestamp -> reader.sleep(dice.scaled(MILLI, SECOND))
-                            .thenCompose(rested -> list(reader, snapshot, timestamp, 0, notices))
+                            .thenCompose(rested -> list(reader, snapshot, timestamp, Keys.startOf(0), notices))
                             .thenRun(() -> check.pendingAt(timestamp, notices)))
                     .whenComplete((done, failure) -> {
                         snapshot.close();
@@ -296,14 +297,16 @@ final class Observing {
     }
 
     private static CompletableFuture<Void> list(
-            Client reader, Txn snapshot, long timestamp, long position, Set<ByteString> notices) {
-        return Backlogs.of(reader.engine, position, timestamp).thenCompose(bucket -> {
-            notices.addAll(bucket.getNoticesList());
-            long last = bucket.getLastPosition();
-            return readLedger(snapshot, Notices.ledger(position), Notices.ledger(position), notices)
-                    .thenCompose(read -> last == Range.ALL.last()
+            Client reader, Txn snapshot, long timestamp, ByteString from, Set<ByteString> notices) {
+        return Backlogs.page(reader.engine, from, timestamp).thenCompose(page -> {
+            notices.addAll(page.getNoticesList());
+            long last = page.getLastPosition();
+            ByteString next = page.getResume().isEmpty() ? Keys.startOf(last + 1) : page.getResume();
+            ByteString ledger = Notices.ledger(Keys.position(from));
+            return readLedger(snapshot, ledger, ledger, notices)
+                    .thenCompose(read -> page.getResume().isEmpty() && last == Range.ALL.last()
                             ? CompletableFuture.completedFuture(null)
-                            : list(reader, snapshot, timestamp, last + 1, notices));
+                            : list(reader, snapshot, timestamp, next, notices));
         });
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.lhstore.checker.History;
 import io.lhstore.client.engine.Backlogs;
+import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketBacklog;
@@ -81,11 +82,16 @@ class CombinerFaultsTest extends Script {
         return await(on(someone, () -> Backlogs.ofAll(someone.engine)));
     }
 
+    private long first(BucketBacklog bucket) {
+        return Long.reverse(cluster.layout.owner(Long.reverse(bucket.getLastPosition())));
+    }
+
     private List<ByteString> notified() {
         seconds(3);
         long now = timestamp();
         return survey().stream()
-                .map(bucket -> await(on(someone, () -> Backlogs.of(someone.engine, bucket.getLastPosition(), now))))
+                .map(bucket ->
+                        await(on(someone, () -> Backlogs.page(someone.engine, Keys.startOf(first(bucket)), now))))
                 .flatMap(bucket -> bucket.getNoticesList().stream())
                 .map(Notices::subject)
                 .toList();

@@ -88,12 +88,16 @@ class ObserverFaultsTest extends Script {
 
     @Test
     void aRunIsRefusedWhileItsNotificationIsBeingSpilled() {
-        settings = settings.with(Setting.NOTIFICATION_BYTES, 1000);
+        settings = settings.with(Setting.NOTIFICATION_BYTES, 3 * 2000);
         startObserved(3);
         Hold<RaftMessage> spills =
                 hold(RaftMessage.class, message -> !spilledIn(message).isEmpty());
-        var _ = write(
-                someone, "1", IntStream.range(0, 12).mapToObj(i -> "row/" + i).toArray(String[]::new));
+        await(write(
+                someone, "1", IntStream.range(0, 12).mapToObj(i -> "row/" + i).toArray(String[]::new)));
+        // A second observer halves the share of the first.
+        send(Request.newBuilder()
+                .setAdmin(AdminRequest.newBuilder()
+                        .setDefineObserver(ObserverDefinition.newBuilder().setName("second"))));
         until("a spill is proposed", spills::hasCaught);
         ByteString notice = spilledIn(spills.caught.getFirst().message()).getFirst();
 

@@ -100,6 +100,31 @@ class RestoreFaultsTest extends Script {
     }
 
     @Test
+    void aNoticeThatABackupHasInTwoPagesIsPendingOnce() {
+        settings = settings.with(Setting.NOTIFICATION_BYTES, 1000);
+        start(3, 1);
+        ClusterJob job = loading();
+        for (int first : List.of(0, 40)) {
+            List<Response.Entry> page = IntStream.range(first, first + 60)
+                    .mapToObj(i -> Notices.notice("index", Recorded.encode("row" + i + "/")))
+                    .sorted(Keys.ORDER)
+                    .map(notice -> Response.Entry.newBuilder().setKey(notice).build())
+                    .toList();
+            for (int from = 0; from < page.size(); ) {
+                from = LoadPage.resumeAt(page, from, send(LoadPage.request(page, from, job.getRound())));
+            }
+            seconds(1);
+        }
+        finish(job);
+        seconds(2);
+
+        assertThat(await(on(someone, () -> Backlogs.ofAll(someone.engine))).stream()
+                        .mapToLong(bucket -> bucket.getObservers(0).getPending())
+                        .sum())
+                .isEqualTo(100);
+    }
+
+    @Test
     void anOracleThatIsRebuiltDuringARestoreTakesNoHashInTheLogForATimestamp() {
         controlNodes = 3;
         start(3, 1);

@@ -6,12 +6,14 @@ import io.lhstore.client.UnavailableException;
 import io.lhstore.client.driver.Driver;
 import io.lhstore.client.driver.Pager;
 import io.lhstore.client.driver.ScanPages;
+import io.lhstore.client.engine.Backlogs;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.ErrandState;
 import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
@@ -74,6 +76,11 @@ public final class Copying {
             throw new RefusedException("this needs feature level " + level + ": finish upgrading the nodes");
         }
         return layout;
+    }
+
+    /** The observers that a backup of that snapshot needs, as a bucket's leader knows them. */
+    public List<ObserverDefinition> observersAt(long snapshot) {
+        return driver.await(engine -> Backlogs.observersAt(engine, snapshot));
     }
 
     /** The caller keeps the timestamp readable. */

@@ -3,7 +3,6 @@ package io.lhstore.client.driver;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
 import io.lhstore.client.LimitExceededException;
 import io.lhstore.client.Observers;
@@ -24,23 +23,16 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.Spliterator;
-import java.util.Spliterators;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
@@ -125,7 +117,7 @@ public final class ClusterObservers implements Observers {
 
     @Override
     public long backlog(String name) {
-        return parts(survey(), name)
+        return parts(counted(), name)
                 .mapToLong(BucketBacklog.Observer::getPending)
                 .sum();
     }
@@ -141,7 +133,7 @@ public final class ClusterObservers implements Observers {
     @Override
     public List<Status> status() {
         Map<String, List<BucketBacklog.Observer>> byName = new TreeMap<>();
-        for (BucketBacklog bucket : survey()) {
+        for (BucketBacklog bucket : counted()) {
             bucket.getObserversList()
                     .forEach(part -> byName.computeIfAbsent(part.getDefinition().getName(), name -> new ArrayList<>())
                             .add(part));
@@ -159,7 +151,7 @@ public final class ClusterObservers implements Observers {
 
     @Override
     public Stream<Notification> pending(Snapshot snapshot, Range bucket) {
-        return StreamSupport.stream(new PendingNotices((BlockingTransaction) snapshot, bucket), false)
+        return StreamSupport.stream(new PendingNotices(driver, (BlockingTransaction) snapshot, bucket), false)
                 .map(notice -> new Notification(Notices.observer(notice), Key.decode(Notices.subject(notice))));
     }
 
@@ -201,6 +193,24 @@ public final class ClusterObservers implements Observers {
         return driver.await(Backlogs::ofAll);
     }
 
+    /** Buckets count their shelves anew after a split or a restore. In a file that keeps splitting, some always do. */
+    private List<BucketBacklog> counted() {
+        long began = System.nanoTime();
+        List<BucketBacklog> survey = survey();
+        while (survey.stream().anyMatch(BucketBacklog::getEstimated)
+                && System.nanoTime() - began < TimeUnit.MILLISECONDS.toNanos(driver.timeoutMillis() / 2)) {
+            pause(5 * SHORTEST_PAUSE_MILLIS);
+            survey = survey();
+        }
+        return survey;
+    }
+
+    private static void pause(long millis) {
+        new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, millis, TimeUnit.MILLISECONDS)
+                .join();
+    }
+
     private static Stream<BucketBacklog.Observer> parts(List<BucketBacklog> survey, String name) {
         return survey.stream()
                 .flatMap(bucket -> bucket.getObserversList().stream())
@@ -231,52 +241,7 @@ public final class ClusterObservers implements Observers {
             long pause = Math.max(
                     SHORTEST_PAUSE_MILLIS,
                     Math.min(4 * TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - asked), 2000));
-            new CompletableFuture<Boolean>()
-                    .completeOnTimeout(true, Math.min(pause, left), TimeUnit.MILLISECONDS)
-                    .join();
-        }
-    }
-
-    /** Bucket by bucket: first what is in its memory, and then its ledger, where all that has left the memory is. */
-    private final class PendingNotices extends Spliterators.AbstractSpliterator<ByteString> {
-        private final BlockingTransaction snapshot;
-        private Iterator<ByteString> notices = Collections.emptyIterator();
-        private Set<ByteString> inMemory = Set.of();
-        private Iterator<Entry> pages = Collections.emptyIterator();
-        private final long last;
-        private long position;
-        private boolean lastBucket;
-
-        PendingNotices(BlockingTransaction snapshot, Range range) {
-            super(Long.MAX_VALUE, Spliterator.NONNULL);
-            this.snapshot = snapshot;
-            position = range.first();
-            last = range.last();
-        }
-
-        @Override
-        public boolean tryAdvance(Consumer<? super ByteString> action) {
-            while (!notices.hasNext()) {
-                if (pages.hasNext()) {
-                    // One that was spilled between the two looks is in both, and must not be run twice.
-                    notices = Backlogs.noticesIn(pages.next().value()).stream()
-                            .filter(notice -> !inMemory.contains(notice))
-                            .iterator();
-                } else if (lastBucket) {
-                    return false;
-                } else {
-                    long timestamp = snapshot.timestamp();
-                    BucketBacklog bucket = driver.await(engine -> Backlogs.of(engine, position, timestamp));
-                    inMemory = new HashSet<>(bucket.getNoticesList());
-                    notices = bucket.getNoticesList().iterator();
-                    pages = snapshot.list(Notices.ledger(position), ByteString.EMPTY)
-                            .iterator();
-                    lastBucket = Long.compareUnsigned(bucket.getLastPosition(), last) >= 0;
-                    position = bucket.getLastPosition() + 1;
-                }
-            }
-            action.accept(notices.next());
-            return true;
+            pause(Math.min(pause, left));
         }
     }
 }

@@ -10,6 +10,7 @@ import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.AskBacklog;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.NoticeList;
+import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks buckets what they have pending for observers. */
 public final class Backlogs {
+    private static final int WITNESSES = 16;
+
     private Backlogs() {}
 
     /** The answers of buckets that together cover the whole file once, whatever splits meanwhile. */
@@ -31,9 +34,42 @@ public final class Backlogs {
         return ask(engine, ranges, new ArrayList<>());
     }
 
-    /** One bucket's answer. If the snapshot is not 0, it lists the notices in memory that belong to that. */
+    /** A page of the notices that were pending in the snapshot, from that key or a position's start on. */
+    public static CompletableFuture<BucketBacklog> page(Engine engine, ByteString from, long snapshot) {
+        return call(
+                engine,
+                Engine.request(from, snapshot)
+                        .setAskBacklog(AskBacklog.newBuilder().setList(true).setPaged(true)));
+    }
+
+    /** One bucket's answer. If the snapshot is not 0, it has the observers that a backup of that needs. */
     public static CompletableFuture<BucketBacklog> of(Engine engine, long position, long snapshot) {
-        return engine.call(request(position, snapshot), engine.deadline()).thenApply(response -> {
+        return call(engine, request(position, snapshot));
+    }
+
+    /** Any bucket knows them. Several are asked, since some may have no leader. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public static CompletableFuture<List<ObserverDefinition>> observersAt(Engine engine, long snapshot) {
+        CompletableFuture<BucketBacklog> first = new CompletableFuture<>();
+        CompletableFuture.allOf(IntStream.range(
+                                0,
+                                Math.max(1, Math.min(WITNESSES, engine.layout().buckets())))
+                        .mapToObj(bucket ->
+                                of(engine, Long.reverse(bucket), snapshot).thenAccept(first::complete))
+                        .toArray(CompletableFuture[]::new))
+                .exceptionally(failure -> {
+                    first.completeExceptionally(Engine.cause(failure));
+                    return null;
+                });
+        return first.thenApply(bucket -> bucket.hasInSnapshot()
+                ? bucket.getInSnapshot().getObserversList()
+                : bucket.getObserversList().stream()
+                        .map(BucketBacklog.Observer::getDefinition)
+                        .toList());
+    }
+
+    private static CompletableFuture<BucketBacklog> call(Engine engine, Request.Builder request) {
+        return engine.call(request, engine.deadline()).thenApply(response -> {
             StoreException failure = failure(response);
             if (failure != null) {
                 throw failure;
@@ -105,8 +141,7 @@ public final class Backlogs {
     }
 
     private static Request.Builder request(long position, long snapshot) {
-        return Engine.request(Keys.startOf(position), snapshot)
-                .setAskBacklog(AskBacklog.newBuilder().setList(snapshot != 0));
+        return Engine.request(Keys.startOf(position), snapshot).setAskBacklog(AskBacklog.getDefaultInstance());
     }
 
     private static @Nullable StoreException failure(Response response) {

@@ -64,7 +64,7 @@ public final class Bucket implements Machine {
         writtenMillis = image.getWrittenMillis();
         leaseSpan = image.getLeaseSpan();
         splits = new ArrayList<>(image.getSplitsList());
-        pending = new Pending(image.getPending(), range().first(), rows::change);
+        pending = new Pending(image.getPending(), range().first(), rows);
         listener = pending;
         availability = new Availability(image);
         image.getLocksList().forEach(this::lock);
@@ -206,6 +206,7 @@ public final class Bucket implements Machine {
             case BucketCommand.Split _ -> split(replica);
             case BucketCommand.Observe observe -> pending.define(observe.observers());
             case BucketCommand.Spill spill -> pending.spill(spill.notices());
+            case BucketCommand.Shelve shelve -> pending.obey(shelve.order());
             case BucketCommand.Queues queues -> pending.found(queues);
         }
     }

@@ -8,6 +8,7 @@ import io.lhstore.protocol.wire.Command.Kind;
 import io.lhstore.protocol.wire.NoticeList;
 import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.RestoreStep;
+import io.lhstore.protocol.wire.ShelfOrder;
 import java.util.List;
 import java.util.Objects;
 
@@ -41,11 +42,13 @@ public sealed interface BucketCommand {
     /** These are the observers from here on. */
     record Observe(ObserverSet observers) implements BucketCommand {}
 
-    /** Moves these notifications from memory to the ledger. */
+    /** Moves these notifications from memory to the shelf, or to the ledger while that is not in use. */
     record Spill(List<ByteString> notices) implements BucketCommand {}
 
     /** Notifies a combiner of the queues that have additions, as of that timestamp and version of the definitions. */
     record Queues(String observer, long version, long timestamp, List<ByteString> notices) implements BucketCommand {}
+
+    record Shelve(ShelfOrder order) implements BucketCommand {}
 
     static BucketCommand decode(Command command) {
         return switch (command.getKind()) {
@@ -72,6 +75,7 @@ public sealed interface BucketCommand {
                         command.getCommit(),
                         Messages.parseCopy(NoticeList.parser(), command.getValue())
                                 .getNoticesList());
+            case SHELVE -> new Shelve(Messages.parse(ShelfOrder.parser(), command.getValue()));
             case UNRECOGNIZED ->
                 throw new IllegalStateException(
                         "this lhstore is too old for a command in its log. Start a newer release on the same data folder");
@@ -113,6 +117,8 @@ public sealed interface BucketCommand {
                 of(Kind.OBSERVE).setValue(observers.toByteString()).build();
             case Spill(List<ByteString> notices) ->
                 of(Kind.SPILL).setValue(list(notices)).build();
+            case Shelve(ShelfOrder order) ->
+                of(Kind.SHELVE).setValue(order.toByteString()).build();
             case Queues(String observer, long version, long timestamp, List<ByteString> notices) ->
                 of(Kind.QUEUES)
                         .setKey(ByteString.copyFromUtf8(observer))

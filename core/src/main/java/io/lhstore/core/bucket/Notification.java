@@ -58,7 +58,11 @@ public final class Notification {
 
     /** The memory that spilling it would free. */
     public int bytes() {
-        return isPage() ? 0 : notice.size() + OVERHEAD_BYTES;
+        return isPage() ? 0 : bytes(notice);
+    }
+
+    static int bytes(ByteString notice) {
+        return notice.size() + OVERHEAD_BYTES;
     }
 
     PendingState.Notification save() {

@@ -2,16 +2,22 @@ package io.lhstore.core.bucket;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
+import io.lhstore.core.runtime.SharedRows;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.ReservedRows;
+import io.lhstore.protocol.Shelved;
 import io.lhstore.protocol.wire.NoticeList;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.PendingState;
+import io.lhstore.protocol.wire.ShelfOrder;
+import io.lhstore.protocol.wire.ShelfState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +25,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,14 +32,17 @@ import org.jspecify.annotations.Nullable;
  * A bucket's pending notifications. Each replica derives them from the locks that commit, so a change and its
  * notification are one step, whoever commits the lock.
  *
- * <p>They live in memory. The bucket's ledger, in the rows, takes those that there is no room for, and keeps each one that
- * a run has cleared for as long as a snapshot from before that run can be read.
+ * <p>Each observer has an equal share of the bucket's memory, and the {@link Shelf} takes the rest. Below feature level 4,
+ * pages of the bucket's ledger do that job, and those that are left stay until workers have brought them back.
  */
 public final class Pending implements BucketListener {
     /** The leader's side, which hands out the work. */
     public interface Watcher {
         /** It is new, or has changed during the run that has just committed. */
         void needsRun(Notification notification);
+
+        /** It stands for one more change, which may be older than the others. */
+        void merged(Notification notification);
 
         void removed(Notification notification);
 
@@ -43,13 +51,21 @@ public final class Pending implements BucketListener {
 
         /** A spill has been applied. */
         void spilled();
+
+        /** So many have gone to the shelf as they came. */
+        void shelved(int count);
+
+        /** An order about the shelf has been applied. */
+        void ordered();
+
+        /** The definitions have changed. */
+        void defined();
     }
 
-    /** Clients read a page as they read any value, whose first byte says that it is not compressed. */
-    private static final ByteString PLAIN_VALUE = ByteString.copyFrom(new byte[1]);
-
     private final long ledgerPosition;
-    private final Consumer<RowChange> rows;
+    private final SharedRows rows;
+    private final Shelf shelf;
+    private final Map<String, Long> bytesByObserver = new HashMap<>();
     private final Map<ByteString, Notification> byNotice = new LinkedHashMap<>();
 
     /** The notices that a run has locked. */
@@ -63,9 +79,10 @@ public final class Pending implements BucketListener {
     private long bytes;
     private @Nullable Watcher watcher;
 
-    Pending(PendingState state, long ledgerPosition, Consumer<RowChange> rows) {
+    Pending(PendingState state, long ledgerPosition, SharedRows rows) {
         this.ledgerPosition = ledgerPosition;
         this.rows = rows;
+        shelf = new Shelf(state.getShelf(), rows);
         observers = state.getObservers();
         runs = new TreeMap<>(state.getRunsMap());
         searched = new TreeSet<>(state.getSearchedList());
@@ -110,6 +127,19 @@ public final class Pending implements BucketListener {
         return bytes;
     }
 
+    public long bytes(String observer) {
+        return bytesByObserver.getOrDefault(observer, 0L);
+    }
+
+    /** Of one observer, once the shelf is in use. */
+    public long share() {
+        return shelf.limit() / Math.max(1, observers.getObserversCount());
+    }
+
+    public Shelf shelf() {
+        return shelf;
+    }
+
     public long runs(String observer) {
         return runs.getOrDefault(observer, 0L);
     }
@@ -147,26 +177,74 @@ public final class Pending implements BucketListener {
 
     @Override
     public void committed(ByteString key, long start, long commit) {
+        if (shelf.history().hasDropAfter(commit)) {
+            committedBeforeDrop(key, commit);
+        }
         if (observers.getObserversCount() == 0) {
             return;
         }
         if (!Notices.isInternal(key)) {
+            List<String> notified = new ArrayList<>();
             for (ObserverDefinition observer : observers.getObserversList()) {
                 if (observes(observer, key)) {
-                    changed(Notices.notice(observer.getName(), key), commit);
+                    notified.add(observer.getName());
                 }
             }
+            changed(key, notified, commit);
         } else if (!Notices.isTrigger(key)) {
             ran(key, start, commit);
         } else if (isDefined(Notices.observer(key))) {
-            changed(Notices.notice(Notices.observer(key), Notices.subject(key)), commit);
+            changed(Notices.subject(key), List.of(Notices.observer(key)), commit);
+        }
+    }
+
+    private void committedBeforeDrop(ByteString key, long commit) {
+        boolean internal = Notices.isInternal(key);
+        List<ShelfState.Change> drops = shelf.history().dropsAfter(commit).stream()
+                .filter(drop -> internal
+                        ? Notices.isTrigger(key)
+                                && Notices.observer(key)
+                                        .equals(drop.getDefinition().getName())
+                        : observes(drop.getDefinition(), key))
+                .toList();
+        if (!drops.isEmpty()) {
+            shelf.rememberLate(internal ? Notices.subject(key) : key, drops, commit);
+        }
+    }
+
+    void obey(ShelfOrder order) {
+        if (order.getLimit() != 0) {
+            shelf.setLimit(order.getLimit());
+        }
+        if (order.hasStamp()) {
+            shelf.history().stamp(order.getStamp().getSerial(), order.getStamp().getTimestamp());
+            shelf.history().forgetBelow(order.getStamp().getSafePoint());
+        }
+        for (ByteString key : order.getTakeBack().getNoticesList()) {
+            Shelved row = Shelved.of(key);
+            if (shelf.take(row)) {
+                keep(row.notice(), row.since(), row.last());
+            }
+        }
+        shelf.endLap(order.getLapEnded());
+        order.getDiscard().getNoticesList().forEach(key -> shelf.discard(Shelved.of(key)));
+        if (order.hasSurvey() && order.getSurvey().getVersion() == observers.getVersion()) {
+            shelf.surveyed(order.getSurvey());
+        }
+        if (watcher != null) {
+            watcher.ordered();
         }
     }
 
     /** It was pending when a backup was taken. */
     void restore(ByteString notice, long commit) {
-        if (isDefined(Notices.observer(notice))) {
-            changed(notice, commit);
+        if (!isDefined(Notices.observer(notice))) {
+            return;
+        } else if (shelf.isInUse() && !byNotice.containsKey(notice)) {
+            shelf.restore(notice, commit);
+            countShelved(1);
+        } else {
+            keep(notice, commit, commit);
         }
     }
 
@@ -174,7 +252,9 @@ public final class Pending implements BucketListener {
         // Otherwise it may have been dropped and defined once more since the search, and another is due.
         if (queues.version() == observers.getVersion()) {
             searched.add(queues.observer());
-            queues.notices().forEach(notice -> changed(notice, queues.timestamp()));
+            queues.notices()
+                    .forEach(
+                            notice -> changed(Notices.subject(notice), List.of(queues.observer()), queues.timestamp()));
         }
     }
 
@@ -185,27 +265,41 @@ public final class Pending implements BucketListener {
 
     /** A restore begins or ends, so the rows have changed by other means than commits. */
     void stepRestore() {
+        shelf.stepRestore();
         loaded.clear();
         searched.clear();
     }
 
-    /** The ledger goes with the rows. */
+    /** The shelf and the ledger go with the rows. */
     void clear() {
+        shelf.clear();
         removeAll(_ -> true);
     }
 
     void define(ObserverSet newer) {
+        List<ObserverDefinition> older = observers.getObserversList();
         observers = newer;
         runs.keySet().removeIf(observer -> !isDefined(observer));
         searched.removeIf(observer -> !isDefined(observer));
         for (Notification dropped : removeAll(notification -> !isDefined(notification.observer()))) {
             if (dropped.isPage()) {
-                rows.accept(new RowChange.Version(dropped.notice(), dropped.last, dropped.last + 1, null));
+                rows.change(new RowChange.Version(dropped.notice(), dropped.last, dropped.last + 1, null));
+            } else if (shelf.isInUse()) {
+                shelf.put(dropped);
             }
+        }
+        if (shelf.isInUse()) {
+            older.stream().filter(observer -> !isDefined(observer.getName())).forEach(shelf::dropped);
+            newer.getObserversList().stream()
+                    .filter(observer -> !older.contains(observer))
+                    .forEach(shelf::defined);
+        }
+        if (watcher != null) {
+            watcher.defined();
         }
     }
 
-    /** Replaces these by one page. Those that a run has locked or cleared since the leader chose them are left out. */
+    /** Moves these out of memory. Those that a run has locked or cleared since the leader chose them are left out. */
     void spill(List<ByteString> notices) {
         List<Notification> spilled = new ArrayList<>();
         long since = Long.MAX_VALUE;
@@ -219,7 +313,9 @@ public final class Pending implements BucketListener {
                 last = Math.max(last, notification.last);
             }
         }
-        if (!spilled.isEmpty()) {
+        if (shelf.isInUse()) {
+            spilled.forEach(shelf::put);
+        } else if (!spilled.isEmpty()) {
             add(new Notification(writePage(spilled, since), since, last, last, spilled.size()));
         }
         if (watcher != null) {
@@ -232,7 +328,8 @@ public final class Pending implements BucketListener {
         PendingState.Builder child = PendingState.newBuilder()
                 .setObservers(observers)
                 .addAllSearched(searched)
-                .addAllLoaded(loaded);
+                .addAllLoaded(loaded)
+                .setShelf(shelf.splitOff());
         removeAll(notification -> !kept.contains(Keys.position(notification.notice())))
                 .forEach(moved -> child.addNotifications(moved.save()));
         return child.build();
@@ -244,24 +341,56 @@ public final class Pending implements BucketListener {
                 .putAllRuns(runs)
                 .addAllSearched(searched)
                 .addAllLoaded(loaded)
-                .setLedgerPages(ledgerPages);
+                .setLedgerPages(ledgerPages)
+                .setShelf(shelf.save());
         byNotice.values().forEach(notification -> state.addNotifications(notification.save()));
         return state.build();
     }
 
-    private static boolean observes(ObserverDefinition observer, ByteString key) {
-        return observer.hasColumnPrefix() && Keys.columnStartsWith(key, observer.getColumnPrefix());
+    /** Replicas of feature level 3 notify of a stand-in, and all must do the same. */
+    private boolean observes(ObserverDefinition observer, ByteString key) {
+        return observer.hasColumnPrefix()
+                && Keys.columnStartsWith(key, observer.getColumnPrefix())
+                && !(shelf.isInUse() && ReservedRows.isStandIn(key));
+    }
+
+    /** Nothing leaves the memory here: the leader may have let a run take its lock, further on in the log. */
+    private void changed(ByteString key, List<String> notified, long commit) {
+        List<String> full = new ArrayList<>();
+        for (String observer : notified) {
+            ByteString notice = Notices.notice(observer, key);
+            // The other half of a share is for what comes back from the shelf, which would otherwise wait for ever.
+            long room = (shelf.has(observer) ? share() / 2 : share()) - bytes(observer);
+            if (!shelf.isInUse() || Notification.bytes(notice) <= room || byNotice.containsKey(notice)) {
+                keep(notice, commit, commit);
+            } else {
+                full.add(observer);
+            }
+        }
+        if (!full.isEmpty()) {
+            shelf.put(key, full, commit);
+            countShelved(full.size());
+        }
+    }
+
+    private void countShelved(int count) {
+        if (watcher != null) {
+            watcher.shelved(count);
+        }
     }
 
     /** Locks of different keys commit in any order, and many triggers lead to one notice. */
-    private void changed(ByteString notice, long commit) {
+    private void keep(ByteString notice, long since, long commit) {
         Notification notification = byNotice.get(notice);
         if (notification == null) {
-            add(new Notification(notice, commit, commit, commit, 0));
+            add(new Notification(notice, since, commit, commit, 0));
         } else {
-            notification.since = Math.min(notification.since, commit);
+            notification.since = Math.min(notification.since, since);
             notification.first = Math.min(notification.first, commit);
             notification.last = Math.max(notification.last, commit);
+            if (watcher != null) {
+                watcher.merged(notification);
+            }
         }
     }
 
@@ -273,8 +402,7 @@ public final class Pending implements BucketListener {
         }
         if (!notification.isPage()) {
             runs.merge(notification.observer(), 1L, Long::sum);
-            ByteString page = writePage(List.of(notification), notification.since);
-            rows.accept(new RowChange.Version(page, start, commit, null));
+            remember(notification, start, commit);
         }
         if (notification.last < start) {
             remove(notification);
@@ -287,13 +415,22 @@ public final class Pending implements BucketListener {
         }
     }
 
+    private void remember(Notification notification, long start, long commit) {
+        if (shelf.isInUse()) {
+            shelf.remember(notification, commit);
+        } else {
+            ByteString page = writePage(List.of(notification), notification.since);
+            rows.change(new RowChange.Version(page, start, commit, null));
+        }
+    }
+
     /** The page is in the snapshots above {@code since}. */
     private ByteString writePage(List<Notification> notifications, long since) {
         NoticeList.Builder list = NoticeList.newBuilder();
         notifications.forEach(notification -> list.addNotices(notification.notice()));
         ByteString page = Notices.page(ledgerPosition, notifications.getFirst().observer(), ledgerPages++);
-        rows.accept(new RowChange.Version(
-                page, since - 1, since, PLAIN_VALUE.concat(list.build().toByteString())));
+        rows.change(new RowChange.Version(
+                page, since - 1, since, Shelf.PLAIN_VALUE.concat(list.build().toByteString())));
         return page;
     }
 
@@ -301,10 +438,16 @@ public final class Pending implements BucketListener {
         if (byNotice.put(notification.notice(), notification) != null) {
             throw new IllegalStateException("two notifications have one notice");
         }
-        bytes += notification.bytes();
+        charge(notification, 1);
         if (watcher != null) {
             watcher.needsRun(notification);
         }
+    }
+
+    private void charge(Notification notification, long sign) {
+        bytes += sign * notification.bytes();
+        bytesByObserver.merge(notification.observer(), sign * notification.bytes(), Long::sum);
+        bytesByObserver.remove(notification.observer(), 0L);
     }
 
     private List<Notification> removeAll(Predicate<Notification> test) {
@@ -315,7 +458,7 @@ public final class Pending implements BucketListener {
 
     private void remove(Notification notification) {
         byNotice.remove(notification.notice());
-        bytes -= notification.bytes();
+        charge(notification, -1);
         if (watcher != null) {
             watcher.removed(notification);
         }

@@ -3,6 +3,7 @@ package io.lhstore.core.observe;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.bucket.Notification;
 import io.lhstore.core.bucket.Pending;
+import io.lhstore.core.bucket.Shelf;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.protocol.Limits;
@@ -16,41 +17,55 @@ import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Says what is pending in a bucket: in figures, and for a backup one by one. */
+/** Says what is pending in a bucket, in figures. */
 final class BacklogReport {
     private static final int FAILING_NAMED = 5;
 
     private BacklogReport() {}
 
-    static void answer(Call call, Bucket bucket, Map<String, JobQueue> queues, List<String> searching, Tenure tenure) {
+    /** Returns the listing that is to answer, if the call is not answered at once. */
+    static @Nullable Listing answer(
+            Call call, Bucket bucket, Map<String, JobQueue> queues, List<String> searching, Tenure tenure) {
         Pending pending = bucket.pending();
+        Shelf shelf = pending.shelf();
+        long snapshot = call.request().getTimestamp();
+        boolean lists = call.request().getAskBacklog().getList();
+        boolean dropped = lists && shelf.history().hasDropAfter(snapshot);
         List<Command> locks = bucket.locks().stream()
-                .filter(lock -> pending.concerns(lock.getKey()))
+                .filter(lock -> dropped || pending.concerns(lock.getKey()))
                 .toList();
+        boolean locked = lists && locks.stream().anyMatch(lock -> lock.getStart() < snapshot);
+        // A snapshot that follows the return of a drop must be above its stamp.
+        if (shelf.history().unstamped() != 0 || locked || (lists && pending.bytes() > Limits.VALUE_BYTES)) {
+            call.reply(Response.Code.RETRY, "the notifications of bucket " + bucket.number() + " are not settled");
+            return null;
+        }
+        boolean unsure = !searching.isEmpty() || bucket.availability().isClosed() || shelf.isEstimated();
         BucketBacklog.Builder backlog = BucketBacklog.newBuilder()
                 .setLastPosition(bucket.range().last())
-                .setLocks(locks.size()
-                        + (!searching.isEmpty() || bucket.availability().isClosed() ? 1 : 0));
-        for (ObserverDefinition definition : pending.observers().getObserversList()) {
+                .setEstimated(shelf.isEstimated() && !bucket.availability().isClosed())
+                .setLocks(locks.size() + (unsure ? 1 : 0));
+        List<ObserverDefinition> definitions = pending.observers().getObserversList();
+        for (ObserverDefinition definition : definitions) {
             backlog.addObservers(
                     of(definition, pending, queues).setSearching(searching.contains(definition.getName())));
         }
-        if (!call.request().getAskBacklog().getList()) {
-            call.reply(Response.newBuilder().setBacklog(backlog));
-            return;
+        if (lists) {
+            return new Listing(call, bucket, tenure, backlog);
+        } else if (snapshot != 0) {
+            List<ObserverDefinition> then = shelf.history().definitionsAt(snapshot, definitions);
+            if (then == null) {
+                call.reply(Response.Code.TOO_OLD, "too many observers were defined or dropped since " + snapshot);
+                return null;
+            }
+            backlog.getInSnapshotBuilder()
+                    .setVersion(pending.observers().getVersion())
+                    .addAllObservers(then);
         }
-        long snapshot = call.request().getTimestamp();
-        if (pending.bytes() > Limits.VALUE_BYTES || locks.stream().anyMatch(lock -> lock.getStart() < snapshot)) {
-            call.reply(Response.Code.RETRY, "the notifications of bucket " + bucket.number() + " are not settled");
-            return;
-        }
-        pending.all().stream()
-                .filter(notification -> !notification.isPage() && notification.since() < snapshot)
-                .forEach(notification -> backlog.addNotices(notification.notice()));
-        // The caller reads the ledger next, and must find there whatever has left the memory by now.
-        tenure.afterWritten(() -> call.reply(Response.newBuilder().setBacklog(backlog)));
-        tenure.context().rows.writeSoon();
+        call.reply(Response.newBuilder().setBacklog(backlog));
+        return null;
     }
 
     static List<ObserverLoad> loads(List<BucketJobs> buckets, ObserverSet observers, long wallMillis) {
@@ -78,8 +93,8 @@ final class BacklogReport {
     }
 
     private static BucketBacklog.Observer.Builder count(Pending pending, ObserverDefinition definition) {
-        long count = 0;
-        long oldest = Long.MAX_VALUE;
+        long count = pending.shelf().count(definition.getName());
+        long oldest = pending.shelf().oldest(definition.getName());
         for (Notification notification : pending.all()) {
             if (notification.observer().equals(definition.getName())) {
                 count += notification.count();

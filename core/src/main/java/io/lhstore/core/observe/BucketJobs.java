@@ -14,14 +14,15 @@ import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.protocol.wire.ShelfOrder;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -29,7 +30,9 @@ import java.util.stream.Stream;
 
 /** A bucket leader's part in observers, for one tenure: it queues the notifications, admits runs, and spills. */
 public final class BucketJobs implements Pending.Watcher {
-    /** A page takes this share of the memory that a bucket may use. */
+    private static final int SHELF_FEATURE_LEVEL = 4;
+
+    /** A spill takes this share of the memory that a bucket may use. */
     private static final int PAGES_PER_LIMIT = 4;
 
     /** So many at the head of a queue are never spilled, or with little memory they could go to and fro for ever. */
@@ -40,7 +43,14 @@ public final class BucketJobs implements Pending.Watcher {
     private final Tenure tenure;
     private final Dispatcher dispatcher;
     private final Consumer<BucketCommand> propose;
+    private final OracleWatch oracle;
     private final QueueSearch search;
+    private final Shelver shelver;
+    private final List<Listing> listings = new ArrayList<>();
+
+    /** One for each order about the shelf that is not yet applied. */
+    private final Queue<Runnable> afterOrders = new ArrayDeque<>();
+
     private final Map<ByteString, Job> jobs = new HashMap<>();
     private final Map<String, JobQueue> queues = new TreeMap<>();
 
@@ -49,6 +59,8 @@ public final class BucketJobs implements Pending.Watcher {
 
     private int unappliedSpills;
     private long proposedVersion;
+    private long proposedLimit;
+    private long stamping;
 
     /** @param propose puts a command in the log behind all locks that were taken so far */
     public BucketJobs(
@@ -60,15 +72,37 @@ public final class BucketJobs implements Pending.Watcher {
         pending = bucket.pending();
         proposedVersion = pending.observers().getVersion();
         search = new QueueSearch(bucket, tenure, oracle, propose);
+        this.oracle = oracle;
+        shelver = new Shelver(bucket, tenure, dispatcher, this::order);
+        proposedLimit = pending.shelf().limit();
         dispatcher.open(this);
         pending.watch(this);
         pending.all().forEach(this::needsRun);
         // A bucket that was rebuilt may lack a definition that everybody else relies on.
         followDefinitions();
+        defined();
+    }
+
+    private void order(ShelfOrder.Builder order, Runnable applied) {
+        afterOrders.add(applied);
+        propose.accept(new BucketCommand.Shelve(order.build()));
+    }
+
+    /** The limit is in the log, so that all replicas shelve the same. It follows the node's memory only roughly. */
+    private void followLimit() {
+        long limit = dispatcher.bytesPerBucket();
+        if (4 * limit < 3 * proposedLimit || limit > 2 * proposedLimit) {
+            proposedLimit = limit;
+            order(ShelfOrder.newBuilder().setLimit(limit), () -> {});
+        }
     }
 
     private void followDefinitions() {
         ObserverSet observers = tenure.context().layout.observers();
+        if (tenure.context().layout.featureLevel() >= SHELF_FEATURE_LEVEL
+                && observers.getObserversCount() + pending.observers().getObserversCount() > 0) {
+            followLimit();
+        }
         if (observers.getVersion() > proposedVersion) {
             proposedVersion = observers.getVersion();
             propose.accept(new BucketCommand.Observe(observers));
@@ -79,9 +113,11 @@ public final class BucketJobs implements Pending.Watcher {
         followDefinitions();
         search.tick();
         queues.values().forEach(this::openPage);
-        if (pending.bytes() > dispatcher.bytesPerBucket() && unappliedSpills == 0) {
-            spill(dispatcher.bytesPerBucket());
+        if (unappliedSpills == 0) {
+            queues.values().forEach(this::makeRoom);
         }
+        listings.removeIf(Listing::isOver);
+        shelver.proceed();
     }
 
     /**
@@ -107,7 +143,47 @@ public final class BucketJobs implements Pending.Watcher {
     }
 
     public void serveBacklog(Call call) {
-        tenure.confirm(() -> BacklogReport.answer(call, bucket, queues, search.due(), tenure));
+        tenure.confirm(() -> {
+            Listing listing = BacklogReport.answer(call, bucket, queues, search.due(), tenure);
+            if (listing != null) {
+                listings.removeIf(Listing::isOver);
+                listings.add(listing);
+                listing.start();
+            }
+        });
+    }
+
+    @Override
+    public void defined() {
+        long serial = pending.shelf().history().unstamped();
+        if (serial > stamping && !tenure.isOver()) {
+            stamping = serial;
+            oracle.fresh(tenure, timestamp -> {
+                ShelfOrder.Builder order = ShelfOrder.newBuilder();
+                order.getStampBuilder()
+                        .setSerial(serial)
+                        .setTimestamp(timestamp)
+                        .setSafePoint(tenure.context().layout.safePoint());
+                order(order, () -> {});
+            });
+        }
+    }
+
+    @Override
+    public void ordered() {
+        if (!tenure.isOver()) {
+            afterOrders.remove().run();
+        }
+    }
+
+    @Override
+    public void shelved(int count) {
+        tenure.context().counters.add(Counter.NOTIFICATIONS_SPILLED, count);
+    }
+
+    @Override
+    public void merged(Notification notification) {
+        listings.forEach(listing -> listing.add(notification));
     }
 
     @Override
@@ -115,6 +191,7 @@ public final class BucketJobs implements Pending.Watcher {
         if (tenure.isOver()) {
             return;
         }
+        merged(notification);
         removed(notification);
         JobQueue queue = queues.computeIfAbsent(notification.observer(), observer -> new JobQueue(observer, this));
         Job job = new Job(notification, queue);
@@ -141,6 +218,7 @@ public final class BucketJobs implements Pending.Watcher {
             queue.openPage = null;
         }
         openPage(queue);
+        shelver.proceed(queue.observer);
     }
 
     @Override
@@ -175,7 +253,11 @@ public final class BucketJobs implements Pending.Watcher {
     }
 
     public boolean isIdle() {
-        return pending.bytes() == 0 && search.due().isEmpty();
+        return pending.bytes() == 0 && pending.shelf().isEmpty() && search.due().isEmpty();
+    }
+
+    long bytes() {
+        return pending.bytes();
     }
 
     BucketBacklog.Observer.Builder backlog(ObserverDefinition observer) {
@@ -206,28 +288,51 @@ public final class BucketJobs implements Pending.Watcher {
         }
     }
 
-    /** The longest queue gives up those that would run last: the ones that rest after a failure, and then the newest. */
-    private void spill(long limit) {
-        JobQueue queue = Collections.max(
-                queues.values(), Comparator.comparingInt(each -> each.ready.size() + each.failing.size()));
-        Iterator<Job> idle = Stream.concat(
-                        queue.failing.stream().filter(job -> job.resting),
-                        queue.ready.reversed().stream().limit(Math.max(0, queue.ready.size() - FEWEST_JOBS)))
-                .filter(job -> !job.notification.isPage())
-                .iterator();
-        for (long excess = pending.bytes() - limit; excess > 0 && idle.hasNext(); ) {
+    /**
+     * A queue that is over its share gives up those that would run last: the ones that rest after a failure, and then
+     * the newest. Many that fail also make way for those on the shelf.
+     */
+    private void makeRoom(JobQueue queue) {
+        boolean shelves = pending.shelf().isInUse();
+        long share = shelves
+                ? pending.share()
+                : dispatcher.bytesPerBucket() / Math.max(1, pending.observers().getObserversCount());
+        boolean working = !shelves || (dispatcher.hasWorkers(queue.observer) && !dispatcher.isOverBudget());
+        long excess = pending.bytes(queue.observer) - share;
+        Stream<Job> resting = queue.failing.stream().filter(job -> job.resting);
+        if (excess > (working && shelves ? 2 * dispatcher.spareBytes() : 0)) {
+            int newest = Math.max(0, queue.ready.size() - (working ? FEWEST_JOBS : 0));
+            spill(Stream.concat(resting, queue.ready.reversed().stream().limit(newest)), excess);
+        } else if (pending.shelf().has(queue.observer)
+                && queue.failing.stream()
+                                .mapToLong(job -> job.notification.bytes())
+                                .sum()
+                        > Math.max(share, dispatcher.spareBytes()) / 4) {
+            spill(resting, Long.MAX_VALUE);
+        }
+    }
+
+    private void spill(Stream<Job> candidates, long excess) {
+        Iterator<Job> idle =
+                candidates.filter(job -> !job.notification.isPage()).iterator();
+        long pageBytes = dispatcher.bytesPerBucket() / PAGES_PER_LIMIT;
+        while (excess > 0 && idle.hasNext()) {
             List<ByteString> page = new ArrayList<>();
             long bytes = 0;
-            while ((bytes < limit / PAGES_PER_LIMIT || page.size() < FEWEST_JOBS) && idle.hasNext()) {
-                Notification notification = idle.next().notification;
-                page.add(notification.notice());
-                bytes += notification.bytes();
+            while ((bytes < pageBytes || page.size() < FEWEST_JOBS) && idle.hasNext()) {
+                Job job = idle.next();
+                page.add(job.notification.notice());
+                bytes += job.notification.bytes();
+                if (job.failures > 0) {
+                    shelver.failing(job.queue.observer);
+                }
             }
-            if (page.size() > 1) {
+            // A page of the ledger stays in memory, so one of a single notice would free nothing.
+            if (page.size() > 1 || pending.shelf().isInUse()) {
                 excess -= bytes;
                 spilling.addAll(page);
                 unappliedSpills++;
-                tenure.context().counters.add(Counter.NOTIFICATIONS_SPILLED, page.size());
+                shelved(page.size());
                 propose.accept(new BucketCommand.Spill(page));
             }
         }

@@ -6,6 +6,7 @@ import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Operation;
+import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.ObserverLoad;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -43,8 +44,12 @@ public final class Dispatcher {
     private static final class Market {
         final SequencedSet<JobQueue> queues = new LinkedHashSet<>();
         final SequencedMap<Long, Waiter> waiters = new LinkedHashMap<>();
+
+        /** A worker has been heard from, and counts as present until then. */
+        long servedUntil;
     }
 
+    final ShelfReaders readers = new ShelfReaders();
     private final PeerContext context;
     private final Period review;
     private final List<BucketJobs> buckets = new ArrayList<>();
@@ -52,6 +57,10 @@ public final class Dispatcher {
     private final Map<Long, Job> tickets = new LinkedHashMap<>();
     private final long memoryBytes;
     private final long mostPerBucket;
+    private final int batchBytes;
+    private long storageNodes = 1;
+    private long membersVersion;
+    private boolean overBudget;
     private long lastTicket;
     private List<ObserverLoad> loads = List.of();
     private long recountAt;
@@ -60,7 +69,8 @@ public final class Dispatcher {
         this.context = context;
         review = context.every(Setting.HEARTBEAT_MILLIS);
         memoryBytes = context.settings.get(Setting.NOTIFICATION_BYTES);
-        mostPerBucket = Math.min(4 * context.settings.get(Setting.BATCH_BYTES), Limits.VALUE_BYTES / 2);
+        batchBytes = context.settings.getInt(Setting.BATCH_BYTES);
+        mostPerBucket = Math.min(4L * batchBytes, Limits.VALUE_BYTES / 2);
     }
 
     public void serve(long connection, Request request) {
@@ -75,6 +85,7 @@ public final class Dispatcher {
             return;
         }
         Market market = market(asked.getObserver());
+        market.servedUntil = context.now() + 2 * WAIT_MILLIS;
         Waiter earlier = asked.getStop() || asked.getLimit() > 0 ? market.waiters.remove(asked.getWorker()) : null;
         if (earlier != null && earlier.id != waiter.id) {
             answer(earlier, Response.newBuilder());
@@ -100,6 +111,7 @@ public final class Dispatcher {
                 }
             }
         }
+        readers.admit();
     }
 
     public void tick() {
@@ -109,6 +121,7 @@ public final class Dispatcher {
         List<BucketJobs> ended = buckets.stream().filter(BucketJobs::isOver).toList();
         ended.forEach(BucketJobs::close);
         buckets.removeIf(BucketJobs::isOver);
+        overBudget = buckets.stream().mapToLong(BucketJobs::bytes).sum() > 2 * memoryBytes / replicas();
         for (Job job : tickets.values().stream()
                 .filter(job -> job.dueAt <= context.now())
                 .toList()) {
@@ -123,7 +136,9 @@ public final class Dispatcher {
                 answer(market.waiters.pollFirstEntry().getValue(), Response.newBuilder());
             }
         }
-        markets.values().removeIf(market -> market.queues.isEmpty() && market.waiters.isEmpty());
+        markets.values()
+                .removeIf(market ->
+                        market.queues.isEmpty() && market.waiters.isEmpty() && market.servedUntil <= context.now());
     }
 
     /** For every observer. Counting visits each notification in memory, so an answer is used again for a moment. */
@@ -149,10 +164,52 @@ public final class Dispatcher {
         job.resting = false;
     }
 
-    /** Followers hold as much as leaders do. The upper bound keeps a bucket's state quick to save, send and list. */
+    /**
+     * Followers hold as much as leaders do, and a node may lead fewer buckets than its share. The upper bound keeps a
+     * bucket's state quick to save, send and list.
+     */
     long bytesPerBucket() {
-        long replicas = (long) buckets.size() * context.layout.parameters().getReplicas();
-        return Math.min(memoryBytes / Math.max(1, replicas), mostPerBucket);
+        if (membersVersion != context.layout.version()) {
+            membersVersion = context.layout.version();
+            storageNodes = context.layout.members().stream()
+                    .filter(member -> member.getRole() == Member.Role.ANY && member.getState() != Member.State.REMOVED)
+                    .count();
+        }
+        long led = Math.max(buckets.size(), Math.ceilDiv(context.layout.buckets(), Math.max(1, storageNodes)));
+        return Math.clamp(memoryBytes / Math.max(1, led * replicas()), 1, mostPerBucket);
+    }
+
+    /** What a bucket may bring back beyond an observer's share, for workers that have nothing to do. */
+    long spareBytes() {
+        return Math.max(1, batchBytes / 32);
+    }
+
+    int pageBytes() {
+        return batchBytes / 4;
+    }
+
+    /** Whether the buckets have taken so much of their {@link #spareBytes} that they must give it up. */
+    boolean isOverBudget() {
+        return overBudget;
+    }
+
+    boolean hasWorkers(String observer) {
+        Market market = markets.get(observer);
+        return market != null && market.servedUntil > context.now();
+    }
+
+    /** Whether a worker waits here, and no bucket has anything for it. */
+    boolean isStarved(String observer) {
+        Market market = markets.get(observer);
+        return market != null && !market.waiters.isEmpty() && market.queues.isEmpty();
+    }
+
+    static long restMillis(int failedBefore) {
+        return Math.min(FIRST_REST_MILLIS << Math.min(failedBefore, 20), LONGEST_REST_MILLIS);
+    }
+
+    private long replicas() {
+        return Math.max(1, context.layout.parameters().getReplicas());
     }
 
     private Market market(String observer) {
@@ -209,8 +266,7 @@ public final class Dispatcher {
         if (job != null && !job.resting) {
             context.count(Counter.OBSERVER_FAILURES);
             job.resting = true;
-            job.dueAt =
-                    context.now() + Math.min(FIRST_REST_MILLIS << Math.min(job.failures++, 20), LONGEST_REST_MILLIS);
+            job.dueAt = context.now() + restMillis(job.failures++);
             job.lastFailure = failure.getMessage()
                     .substring(0, Math.min(failure.getMessage().length(), FAILURE_CHARS));
             job.queue.failing.add(job);

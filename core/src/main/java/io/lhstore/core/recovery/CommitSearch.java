@@ -9,6 +9,7 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.Shelved;
 import io.lhstore.protocol.wire.StrandedTransaction;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
@@ -72,9 +73,10 @@ final class CommitSearch {
         }
     }
 
-    /** A bucket writes pages of its ledger by itself, at a pair of adjacent timestamps that may be anybody's. */
+    /** A bucket writes its shelf and its ledger by itself, at a pair of adjacent timestamps that may be anybody's. */
     private static boolean isReal(ByteString key, long start, long commit) {
-        return !Notices.isInternal(key) || !Notices.isPage(key) || commit != start + 1;
+        boolean page = Notices.isInternal(key) && Notices.isPage(key) && commit == start + 1;
+        return !page && !Shelved.is(key);
     }
 
     private void close(Rows.Export export) {

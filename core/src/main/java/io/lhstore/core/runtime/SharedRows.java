@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,7 @@ public final class SharedRows {
     private final Layout layout;
     private final long batchBytes;
 
-    private List<RowChange> changes = new ArrayList<>();
+    private RowBatch changes = new RowBatch();
     private List<Runnable> afterChanges = new ArrayList<>();
     private long changeBytes;
     private long writingBytes;
@@ -60,6 +61,13 @@ public final class SharedRows {
         } else if (change instanceof RowChange.CommitMarker marker) {
             changeBytes += marker.key().size();
         }
+    }
+
+    /** So many changes of about that size each, which are made on the writing thread when their turn comes. */
+    public void changeLater(int count, int bytesEach, Supplier<List<RowChange>> later) {
+        long bytes = (long) count * (bytesEach + ROW_OVERHEAD_BYTES);
+        changes.defer(later, bytes);
+        changeBytes += bytes;
     }
 
     /**
@@ -182,8 +190,8 @@ public final class SharedRows {
     /** While the log is replayed, the node's own thread writes. */
     public void writeReplayed(long sequence, boolean evenIfFew) {
         if (!changes.isEmpty() && (evenIfFew || changeBytes >= batchBytes)) {
-            environment.rows().write(sequence, changes);
-            changes = new ArrayList<>();
+            changes.write(environment.rows(), sequence, batchBytes);
+            changes = new RowBatch();
             changeBytes = 0;
         }
     }
@@ -197,10 +205,10 @@ public final class SharedRows {
         if (changes.isEmpty() && afterChanges.isEmpty()) {
             return;
         }
-        List<RowChange> batch = changes;
+        RowBatch batch = changes;
         List<Runnable> actions = afterChanges;
         long bytes = changeBytes;
-        changes = new ArrayList<>();
+        changes = new RowBatch();
         afterChanges = new ArrayList<>();
         changeBytes = 0;
         writingBytes += bytes;
@@ -213,10 +221,8 @@ public final class SharedRows {
         });
     }
 
-    private List<Runnable> write(long sequence, List<RowChange> batch, List<Runnable> actions) {
-        if (!batch.isEmpty()) {
-            environment.rows().write(sequence, batch);
-        }
+    private List<Runnable> write(long sequence, RowBatch batch, List<Runnable> actions) {
+        batch.write(environment.rows(), sequence, batchBytes);
         return actions;
     }
 

@@ -49,8 +49,10 @@ public final class BucketService implements Service {
         gate = new Gate(number, bucket.availability(), context);
         lease = new Lease(bucket, tenure, cells.proposals, shared.oracle);
         marks = new ReadMarks(shared.reads, lease);
-        jobs = new BucketJobs(
-                bucket, tenure, shared.dispatcher, shared.oracle, command -> cells.proposals.add(command, null));
+        jobs = new BucketJobs(bucket, tenure, shared.dispatcher, shared.oracle, command -> {
+            cells.proposals.add(command, null);
+            cells.proposals.hurry();
+        });
         gets = new Gets(tenure, cells, lease, marks);
         scans = new Scans(tenure, cells, lease, marks, shared.bulk, bucket);
         restoring = new Restoring(bucket, tenure, cells, lease, shared.oracle, gate);

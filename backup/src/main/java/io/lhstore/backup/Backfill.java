@@ -1,0 +1,52 @@
+package io.lhstore.backup;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.SweepPlans;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.Errand;
+import io.lhstore.protocol.wire.SweepPlan;
+import io.lhstore.protocol.wire.SweepTask;
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * What a running backfill owes a snapshot. A restore brings no jobs, so the backup has those keys as notifications.
+ *
+ * @param rowPrefix in hexadecimal, as is the other prefix
+ * @param position it had done all below this before the snapshot
+ */
+record Backfill(String observer, String rowPrefix, String columnPrefix, long writtenBefore, long position) {
+    /** @param earlier the jobs as they were before the snapshot if {@code fresh}, and otherwise at any later time */
+    static List<Backfill> of(List<ClusterJob> earlier, long snapshot, boolean fresh) {
+        return earlier.stream()
+                .filter(SweepPlans::isRunning)
+                .map(ClusterJob::getSweep)
+                .filter(plan -> plan.getTask().getAction() == SweepTask.Action.BACKFILL
+                        && !plan.getTask().getDryRun()
+                        && plan.getStage() != SweepPlan.Stage.STOPPING
+                        && (fresh || (plan.getTimestamp() != 0 && plan.getTimestamp() < snapshot)))
+                .map(plan -> new Backfill(
+                        plan.getTask().getName(),
+                        HexFormat.of().formatHex(plan.getTask().getRowPrefix().toByteArray()),
+                        HexFormat.of()
+                                .formatHex(plan.getTask().getColumnPrefix().toByteArray()),
+                        plan.getWrittenBefore() == 0 ? snapshot : plan.getWrittenBefore(),
+                        fresh ? plan.getPosition() : 0))
+                .toList();
+    }
+
+    boolean reaches(Range part) {
+        return Long.compareUnsigned(position, part.last()) <= 0;
+    }
+
+    Errand.Save.Backfill order(Range part) {
+        return Errand.Save.Backfill.newBuilder()
+                .setObserver(observer)
+                .setRowPrefix(ByteString.fromHex(rowPrefix))
+                .setColumnPrefix(ByteString.fromHex(columnPrefix))
+                .setWrittenBefore(writtenBefore)
+                .setFirst(part.contains(position) ? position : part.first())
+                .build();
+    }
+}

@@ -1,0 +1,293 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.client.engine.Backlogs;
+import io.lhstore.client.engine.Feed;
+import io.lhstore.client.engine.Txn;
+import io.lhstore.client.engine.Writes;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.ReservedRows;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.BucketBacklog;
+import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Backlogs that are many times their memory. */
+class ShelfFaultsTest extends Script {
+    private static final String NAME = "watch";
+
+    private final List<ByteString> tried = new ArrayList<>();
+    private final List<ByteString> handled = new ArrayList<>();
+
+    @BeforeEach
+    void littleMemory() {
+        settings = settings.with(Setting.NOTIFICATION_BYTES, 6000).with(Setting.BATCH_BYTES, 20_000);
+    }
+
+    @Test
+    void aSplitLeavesEachNotificationWithItsKey() {
+        start(3, 1);
+        define("c");
+        List<ByteString> all = writeRows("row", 60);
+        seconds(1);
+        growTo(cluster.layout.buckets() + 3);
+        seconds(2);
+
+        long snapshot = timestamp();
+        long first = 0;
+        do {
+            BucketBacklog bucket = await(ask(first, 0));
+            Range range = new Range(first, bucket.getLastPosition());
+            List<ByteString> own = all.stream()
+                    .filter(notice -> range.contains(Keys.position(notice)))
+                    .toList();
+            assertThat(listed(range, snapshot)).containsExactlyInAnyOrderElementsOf(own);
+            assertThat(bucket.getObservers(0).getPending()).isEqualTo(own.size());
+            first = range.last() + 1;
+        } while (first != 0);
+
+        hire(_ -> false);
+        until("all are handled", () -> handled.size() >= all.size());
+        seconds(3);
+        assertThat(handled).containsExactlyInAnyOrderElementsOf(all);
+        assertThat(Backlogs.isEmpty(survey())).isTrue();
+    }
+
+    @Test
+    void aSnapshotHasNoLaterNotificationAndNoneTwice() {
+        start(3, 1);
+        define("c");
+        List<ByteString> early = writeRows("early", 7);
+        long between = hold();
+        List<ByteString> all = new ArrayList<>(early);
+        all.addAll(writeRows("late", 40));
+        long after = timestamp();
+        hire(_ -> true);
+        seconds(5);
+
+        assertThat(listed(Range.ALL, between)).containsExactlyInAnyOrderElementsOf(early);
+        assertThat(listed(Range.ALL, after)).containsExactlyInAnyOrderElementsOf(all);
+    }
+
+    @Test
+    void aSnapshotKeepsADroppedObserverAndItsBacklog() {
+        start(3, 1);
+        define("c");
+        List<ByteString> all = writeRows("row", 40);
+        long before = hold();
+        drop();
+        long dropped = timestamp();
+        define("other");
+        for (int look = 0; look < 2; look++) {
+            assertThat(listed(Range.ALL, before)).containsExactlyInAnyOrderElementsOf(all);
+            assertThat(listed(Range.ALL, dropped)).isEmpty();
+            assertThat(await(ask(0, before)).getInSnapshot().getObserversList()).containsExactly(definition("c"));
+            hire(_ -> false);
+            seconds(2);
+        }
+        assertThat(await(ask(0, timestamp())).getInSnapshot().getObserversList())
+                .containsExactly(definition("other"));
+        assertThat(tried).isEmpty();
+        assertThat(Backlogs.isEmpty(survey())).isTrue();
+    }
+
+    @Test
+    void aLockThatIsCommittedAfterADropStillBelongsToTheSnapshotsBefore() {
+        start(3, 1);
+        define("c");
+        long start = timestamp();
+        send(prewrite("primary/", start, "primary/", "v"));
+        send(prewrite("row/c", start, "primary/", "v"));
+        send(commit("primary/", start, timestamp()));
+        long before = hold();
+        drop();
+
+        assertThat(locks()).isPositive();
+        assertThat(listed(Range.ALL, before)).containsExactly(Notices.notice(NAME, Recorded.encode("row/c")));
+        assertThat(listed(Range.ALL, timestamp())).isEmpty();
+    }
+
+    @Test
+    void keysThatFailKeepTheirAgeAndRestAndLetOthersThrough() {
+        start(3, 1);
+        define("c");
+        long began = timestamp();
+        List<ByteString> bad = writeRows("bad", 60);
+        long written = timestamp();
+        hire(bad::contains);
+        seconds(60);
+        tried.clear();
+        List<ByteString> good = writeRows("good", 20);
+        seconds(60);
+
+        assertThat(handled).containsExactlyInAnyOrderElementsOf(good);
+        assertThat(bad)
+                .allSatisfy(notice ->
+                        assertThat(Collections.frequency(tried, notice)).isBetween(1, 20));
+        assertThat(survey().stream()
+                        .mapToLong(bucket -> bucket.getObservers(0).getOldest())
+                        .min()
+                        .orElseThrow())
+                .isBetween(began, written);
+    }
+
+    @Test
+    void whatAReplicaKeepsInMemoryDoesNotGrowWithTheBacklog() {
+        settings = settings.with(Setting.CHECKPOINT_BYTES, 2000);
+        start(3, 1);
+        send(Request.newBuilder()
+                .setAdmin(AdminRequest.newBuilder()
+                        .setDefineObserver(ObserverDefinition.newBuilder().setName(NAME))));
+        seconds(1);
+        for (int batch = 0; batch < 20; batch++) {
+            Writes triggers = new Writes();
+            Txn txn = someone.engine.begin();
+            long start = await(on(someone, txn::start));
+            for (int i = 0; i < 100; i++) {
+                triggers.delete(Notices.trigger(NAME, Recorded.encode("one/" + batch + "." + i), start));
+            }
+            await(on(someone, () -> txn.commit(triggers)));
+            world.run(SECOND / 2);
+        }
+        for (int i = 0; i < 200; i++) {
+            put("other/", "checkpoints come with the log's growth");
+        }
+        seconds(2);
+
+        assertThat(survey().stream()
+                        .mapToLong(bucket -> bucket.getObservers(0).getPending())
+                        .sum())
+                .isEqualTo(2000);
+        assertThat(cluster.running())
+                .allSatisfy(host ->
+                        assertThat(host.disk().rows().checkpoint().size()).isBetween(1, 6000));
+    }
+
+    @Test
+    void theStandInPrimaryOfALargeTransactionNotifiesNobody() {
+        start(3, 1);
+        define("");
+        long start = timestamp();
+        ByteString standIn = ReservedRows.standIn(start);
+        Request.Builder request = Request.newBuilder().setKey(standIn).setTimestamp(start);
+        send(request.setPrewrite(Request.Prewrite.newBuilder().setPrimary(standIn)));
+        assertThat(send(request.setCommit(Request.Commit.newBuilder().setCommit(timestamp())))
+                        .getCode())
+                .isEqualTo(Response.Code.OK);
+        put("row/c", "v");
+
+        assertThat(listed(Range.ALL, timestamp())).containsExactly(Notices.notice(NAME, Recorded.encode("row/c")));
+    }
+
+    private static ObserverDefinition definition(String prefix) {
+        return ObserverDefinition.newBuilder()
+                .setName(NAME)
+                .setColumnPrefix(ByteString.copyFromUtf8(prefix))
+                .build();
+    }
+
+    private void define(String prefix) {
+        order(AdminRequest.newBuilder().setDefineObserver(definition(prefix)), 1);
+    }
+
+    private void drop() {
+        order(AdminRequest.newBuilder().setDropObserver(NAME), 0);
+    }
+
+    private void order(AdminRequest.Builder order, int observers) {
+        assertThat(send(Request.newBuilder().setAdmin(order)).getCode()).isEqualTo(Response.Code.OK);
+        for (int tries = 0; !survey().stream().allMatch(bucket -> bucket.getObserversCount() == observers); tries++) {
+            assertThat(tries).isLessThan(500);
+            world.run(SECOND / 100);
+        }
+    }
+
+    /** A snapshot that stays open. */
+    private long hold() {
+        return await(on(someone, someone.engine.begin()::start));
+    }
+
+    private List<ByteString> writeRows(String name, int count) {
+        List<String> keys =
+                IntStream.range(0, count).mapToObj(i -> name + i + "/c").toList();
+        keys.forEach(key -> put(key, ""));
+        return keys.stream()
+                .map(key -> Notices.notice(NAME, Recorded.encode(key)))
+                .toList();
+    }
+
+    private List<BucketBacklog> survey() {
+        return await(on(someone, () -> Backlogs.ofAll(someone.engine)));
+    }
+
+    private CompletableFuture<BucketBacklog> ask(long position, long snapshot) {
+        return on(someone, () -> Backlogs.of(someone.engine, position, snapshot));
+    }
+
+    /** What a backup would write to the file of that range. */
+    private List<ByteString> listed(Range range, long snapshot) {
+        List<ByteString> notices = new ArrayList<>();
+        for (ByteString from = Keys.startOf(range.first()); ; ) {
+            ByteString asked = from;
+            BucketBacklog page = await(on(someone, () -> Backlogs.page(someone.engine, asked, snapshot)));
+            notices.addAll(page.getNoticesList());
+            ByteString ledger = Notices.ledger(Keys.position(from));
+            send(Request.newBuilder()
+                            .setKey(ledger)
+                            .setTimestamp(snapshot)
+                            .setScan(Request.Scan.newBuilder().setPrefix(ledger)))
+                    .getEntriesList()
+                    .forEach(entry -> notices.addAll(
+                            Backlogs.noticesIn(entry.getValue().substring(1).toByteArray())));
+            if (page.getResume().isEmpty() && page.getLastPosition() == range.last()) {
+                return notices;
+            }
+            from = page.getResume().isEmpty() ? Keys.startOf(page.getLastPosition() + 1) : page.getResume();
+        }
+    }
+
+    private void hire(Predicate<ByteString> fails) {
+        Client worker = client();
+        long number = tried.size() + world.now();
+        worker.submit(() -> new Feed(worker.engine, NAME, number, 4, notice -> {
+                    Txn txn = worker.engine.begin();
+                    return txn.get(List.of(notice))
+                            .thenCompose(values -> txn.start().thenCompose(start -> {
+                                Writes writes = new Writes();
+                                writes.delete(notice);
+                                if (Notices.isPage(notice)) {
+                                    values.getFirst().stream()
+                                            .flatMap(page ->
+                                                    Backlogs.noticesIn(
+                                                            page.substring(1).toByteArray())
+                                                            .stream())
+                                            .forEach(back ->
+                                                    writes.delete(Notices.trigger(NAME, Notices.subject(back), start)));
+                                    return txn.commit(writes).thenRun(() -> {});
+                                }
+                                tried.add(notice);
+                                if (fails.test(notice)) {
+                                    txn.close();
+                                    throw new IllegalStateException("the function fails");
+                                }
+                                return txn.commit(writes).thenRun(() -> handled.add(notice));
+                            }));
+                })
+                .start());
+    }
+}
