@@ -21,6 +21,11 @@ public final class Generations {
         return (long) generation << INDEX_BITS;
     }
 
+    /** The first index of the generation that this one is in. */
+    public static long origin(long index) {
+        return first(of(index));
+    }
+
     /** Whether the first index belongs to a history that the second's has replaced. */
     public static boolean isReplaced(long index, long by) {
         return of(index) < of(by);

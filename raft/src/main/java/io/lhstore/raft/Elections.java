@@ -1,5 +1,6 @@
 package io.lhstore.raft;
 
+import io.lhstore.protocol.Generations;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.RaftMessage.Kind;
 import java.util.random.RandomGenerator;
@@ -200,7 +201,11 @@ final class Elections {
                 .setBoot(request.getBoot());
     }
 
+    /** A child of a rebuilt bucket counts its terms anew, so terms compare only within a generation. */
     private boolean isAsCurrent(RaftMessage request) {
+        if (Generations.of(request.getIndex()) != Generations.of(log.last())) {
+            return request.getIndex() > log.last();
+        }
         long lastTerm = log.term(log.last());
         return request.getLogTerm() > lastTerm
                 || (request.getLogTerm() == lastTerm && request.getIndex() >= log.last());

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * after its removal. It then votes by its log like any other, but takes no entries and never campaigns.
  */
 public final class Raft {
+    /** To replace the log from here on is to drop its base too. */
+    private static final long WHOLE_LOG = 0;
+
     private final int group;
     private final int self;
     private final RaftHost host;
@@ -166,7 +169,11 @@ public final class Raft {
     }
 
     public void replayEntries(long first, List<LogEntry> entries) {
-        log.replaceFrom(first, entries);
+        if (first == WHOLE_LOG) {
+            resetLog();
+        } else {
+            log.replaceFrom(first, entries);
+        }
     }
 
     /** The caller knows that the log is committed up to here. */
@@ -208,6 +215,19 @@ public final class Raft {
         leaderId = sender;
         hollow = true;
         log.dropThrough(applied);
+    }
+
+    /** For a hollow replica whose log is of a history that has been replaced. Its term and its vote stay. */
+    public void forgetLog() {
+        host.logEntries(WHOLE_LOG, List.of());
+        resetLog();
+    }
+
+    private void resetLog() {
+        log.reset(LogPoint.getDefaultInstance());
+        commit = 0;
+        applied = 0;
+        leaderId = 0;
     }
 
     /** The owner has a state machine as of this committed point, which is not before the applied index. */

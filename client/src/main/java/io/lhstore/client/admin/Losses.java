@@ -250,6 +250,7 @@ final class Losses {
                     Placement.newBuilder()
                             .setGroup(Lh.child(group, split))
                             .setLevel(split + 1)
+                            .setConfigIndex(Generations.origin(placement.getConfigIndex()))
                             .addAllReplicas(voters)
                             .build());
         }

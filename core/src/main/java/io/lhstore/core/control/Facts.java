@@ -98,7 +98,7 @@ final class Facts {
                 && !heard.hasLearners()
                 && heard.fact().getConfigIndex() == parent.getConfigIndex();
         Heard birth = unmoved ? heard : news.get(child);
-        if (birth == null) {
+        if (birth == null || Generations.isReplaced(birth.fact().getConfigIndex(), parent.getConfigIndex())) {
             return;
         }
         int level = parent.getLevel() + 1;
@@ -106,7 +106,8 @@ final class Facts {
         plan.put(Placement.newBuilder()
                 .setGroup(child)
                 .setLevel(level)
-                .setConfigIndex(1)
+                // In its parent's generation, so that a replaced history's bucket of that number never passes for it.
+                .setConfigIndex(Math.max(1, Generations.origin(parent.getConfigIndex())))
                 .addAllReplicas(inOrderOf(parent.getReplicasList(), birth.voters()))
                 .addAllTarget(parent.getTargetList()));
         plan.measure(plan.get(parent.getGroup()), heard.fact().getBytes());

@@ -47,12 +47,19 @@ final class Mover {
 
     void follow(Replica replica) {
         Placement placement = context.layout.placement(replica.group());
-        if (placement == null || replica.machine() == null) {
+        if (replica.machine() == null) {
             return;
         }
         Raft raft = replica.raft();
         Leader leader = raft.leading();
-        if (isRemoved(replica.group(), standingConfigurationIndex(raft, placement))) {
+        // A follower that has a placement waits for its snapshot, and may be a survivor until then.
+        if ((placement == null || leader != null) && isReplaced(replica.group(), raft.lastIndex())) {
+            context.count(Counter.REPLICAS_DISCARDED);
+            replica.note(Kind.MOVES, () -> "is of a history that a recovery has replaced, and is deleted");
+            replica.discard();
+        } else if (placement == null) {
+            return;
+        } else if (isRemoved(replica.group(), standingConfigurationIndex(raft, placement))) {
             context.count(Counter.REPLICAS_DISCARDED);
             replica.note(Kind.MOVES, () -> "has left this node, which deletes its replica");
             replica.discard();
@@ -92,9 +99,15 @@ final class Mover {
         return placement != null && placement.getConfigIndex() >= configurationIndex && !names(placement);
     }
 
-    /** Whether the table shows that the group was rebuilt after that point of its log. */
+    /**
+     * Whether the table shows that the group was rebuilt after that point of its log. A bucket that the table lacks goes
+     * by the ancestor that has its range there: a true child of that one begins in its generation.
+     */
     boolean isReplaced(int group, long index) {
         Placement placement = context.layout.placement(group);
+        for (int child = group; placement == null && child > 0; child = Lh.parent(child)) {
+            placement = context.layout.placement(Lh.parent(child));
+        }
         return placement != null && Generations.isReplaced(index, placement.getConfigIndex());
     }
 

@@ -128,20 +128,26 @@ public final class Replica {
     /** The entry being applied has split the bucket: the child starts here, on the rows that it already has. */
     public void fork(int childGroup, Machine childMachine) {
         LogPoint split = raft.appliedPoint();
-        // Replay must reach this entry before any record of the child.
+        Replica earlier = replicas.find(childGroup);
+        // A tombstone says that the child has left, unless it is of another history's. A replay goes by the record.
+        if (earlier != null
+                && !context.log.isReplaying()
+                && Generations.isReplaced(earlier.raft.lastIndex(), split.getIndex())) {
+            earlier.raft.forgetLog();
+        }
+        // Replay must reach this entry before any record of the new child.
         log(LogRecord.newBuilder());
         context.count(Counter.SPLITS);
         note(Kind.SPLITS, () -> "split off " + Groups.name(childGroup) + " at entry " + split.getIndex());
         claim(childMachine.level());
         bytes /= 2;
-        boolean known = replicas.find(childGroup) != null;
         Replica child = replicas.encounter(childGroup);
         if (child.raft.lastIndex() > 0) {
             context.count(Counter.SPLITS_OVER_TOMBSTONE);
             context.rows.change(new RowChange.Clear(Range.of(childGroup, childMachine.level())));
             return;
         }
-        if (known) {
+        if (earlier != null) {
             context.count(Counter.SPLITS_INTO_BLANK_CHILD);
         }
         child.adopt(
@@ -295,7 +301,9 @@ public final class Replica {
     /** Disks that were given up for lost may come back, and must get no help from a tombstone or a new replica. */
     private boolean isFromReplacedHistory(RaftMessage message) {
         return switch (message.getKind()) {
-            case PRE_VOTE, VOTE -> replicas.mover.isReplaced(group, message.getIndex());
+            case PRE_VOTE, VOTE ->
+                replicas.mover.isReplaced(group, message.getIndex())
+                        || Generations.isReplaced(message.getIndex(), raft.applied());
             case APPEND -> Generations.isReplaced(message.getIndex(), raft.applied());
             default -> false;
         };

@@ -86,7 +86,8 @@ final class SnapshotReceiver {
 
     private boolean begin(int from, Replica replica, SnapshotPart offer, boolean diskFull) {
         Raft raft = replica.raft();
-        if (!raft.hearLeader(from, offer.getTerm())) {
+        if (replicas.mover.isReplaced(replica.group(), offer.getPoint().getIndex())
+                || !raft.hearLeader(from, offer.getTerm())) {
             return false;
         }
         LogPoint point = offer.getPoint();
