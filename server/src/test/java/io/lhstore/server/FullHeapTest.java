@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.ByteString;
 import io.lhstore.client.Key;
 import io.lhstore.client.Store;
+import io.lhstore.client.admin.Recovery;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Coordinate;
@@ -90,6 +91,29 @@ class FullHeapTest {
         IntStream.rangeClosed(1, 3).forEach(cluster::kill);
         IntStream.rangeClosed(1, 3).forEach(cluster::start);
         patiently().until(() -> allHave(Limits.TRANSACTION_KEYS));
+    }
+
+    @Test
+    void aBucketIsRebuiltWithTheLargestTransactionsLocks() throws IOException {
+        up(3, 1, Map.of("checkpoint-bytes", "1GiB"));
+        assertThat(lock(i -> key("row", "%020d".formatted(i)), 640)).isTrue();
+        patiently().until(() -> allHave(Limits.TRANSACTION_KEYS));
+        cluster.kill(2);
+        cluster.kill(3);
+
+        try (Store store = cluster.builder().connect()) {
+            Recovery recovery = store.admin().recovery();
+            Recovery.Plan plan = recovery.plan(List.of(2, 3)).orElseThrow();
+            recovery.begin(plan);
+            assertThat(recovery.await(plan, stage -> {}).isDone()).isTrue();
+        }
+        cluster.kill(1);
+        cluster.start(1);
+        try (Store store = cluster.builder().timeout(Duration.ofMinutes(2)).connect()) {
+            assertThat(store.<Boolean>transact(
+                            tx -> tx.get(Key.of("row", "%020d".formatted(7))).isPresent()))
+                    .isFalse();
+        }
     }
 
     @Test

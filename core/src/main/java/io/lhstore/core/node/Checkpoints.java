@@ -9,6 +9,7 @@ import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.recovery.HighWater;
+import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Messages;
@@ -193,6 +194,9 @@ final class Checkpoints {
     }
 
     private void replay(LogBatch batch) {
+        if (batch.getSerializedSize() > context.settings.get(Setting.LOCK_BYTES) / 2) {
+            dropTails();
+        }
         for (LogRecord record : batch.getRecordsList()) {
             if (record.hasTable()) {
                 follow(record.getTable());
@@ -215,6 +219,25 @@ final class Checkpoints {
         if (replayedBytes - bytesAtLastTrim > context.settings.get(Setting.TAIL_BYTES) / 8) {
             bytesAtLastTrim = replayedBytes;
             replicas.limitTails();
+            if (lockBytes() > context.settings.get(Setting.LOCK_BYTES)) {
+                dropTails();
+            }
+        }
+    }
+
+    private long lockBytes() {
+        return replicas.active().stream()
+                .map(Replica::machine)
+                .mapToLong(machine -> machine == null ? 0 : machine.lockBytes())
+                .sum();
+    }
+
+    /** A batch may hold a bucket's whole state, which needs room beside its locks. Tails only spare others a snapshot. */
+    private void dropTails() {
+        for (Replica replica : replicas.all()) {
+            while (replica.raft().tail().memoryBytes() > 0) {
+                replica.raft().tail().halve();
+            }
         }
     }
 }

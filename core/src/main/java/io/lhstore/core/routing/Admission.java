@@ -16,6 +16,9 @@ public final class Admission {
     /** Even an idle node always has a few records on their way. */
     private static final long IDLE_BACKLOG_BYTES = 64 << 10;
 
+    /** The limit on requests allows for this much of each. */
+    private static final int SHORT_READ_BYTES = 512;
+
     private final Context context;
     private final long requestLimit;
     private final long backlogLimit;
@@ -25,6 +28,7 @@ public final class Admission {
     private long tickedAt;
     private long requests;
     private long prewriteBytes;
+    private long longReadBytes;
 
     public Admission(Context context) {
         this.context = context;
@@ -69,7 +73,11 @@ public final class Admission {
     boolean enter(Call call) {
         Request request = call.request();
         Operation.Stage stage = Operation.of(request).stage();
-        boolean backlogged = stage == Operation.Stage.LOCK && prewriteBytes + context.backlogBytes() > backlogLimit;
+        int excess = excessOf(request);
+        boolean backlogged = stage == Operation.Stage.LOCK
+                ? prewriteBytes + context.backlogBytes() > backlogLimit
+                : excess > 0 && longReadBytes > backlogLimit;
+        longReadBytes += excess;
         if (stage == Operation.Stage.READ || stage == Operation.Stage.LOCK) {
             startDelay.countRequest();
         }
@@ -96,6 +104,13 @@ public final class Admission {
     void leave(Call call) {
         requests--;
         prewriteBytes -= bytesOf(call.request());
+        longReadBytes -= excessOf(call.request());
+    }
+
+    private static int excessOf(Request request) {
+        return Operation.of(request).stage() == Operation.Stage.READ
+                ? Math.max(0, request.getSerializedSize() - SHORT_READ_BYTES)
+                : 0;
     }
 
     private static int bytesOf(Request request) {

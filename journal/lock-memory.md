@@ -1,0 +1,31 @@
+# Lock memory
+
+A committed entry can't be refused, so a node has to know beforehand what a lock will take, on every replica.
+
+## The rule
+
+`LockMemory` adds up locks, unapplied entries, the locks of snapshots on their way, and the commits that the node coordinates. Each frame tells the leaders the result.
+
+| memory | who may lock more |
+|---|---|
+| Up to half of `lock-bytes`, or little beside one large transaction | All |
+| Up to `lock-bytes` | The oldest, as many as could double their locks. All, if the oldest has stood still for half a second. |
+| Up to the largest transaction and a little more | The oldest. If it stands still, the others get a conflict. |
+| Beyond | Nobody, and the same conflicts |
+
+The exception in the second row came from a test that hung: two stalled transactions kept all others out of memory that was free.
+
+## What lost
+
+- **Adding the overhead alone.** By reasoning: with a sixth of the locks, every overload would reach the limit with no transaction complete, and throw away all but one.
+- **Holding a long commit in the socket until there is room.** That would also hold up the connection's other requests.
+- **Logging a snapshot's state in pieces.** It needs a new record and a partial state in checkpoints, and the largest bucket fits without.
+
+## Still open
+
+- A checkpoint is one RocksDB value with all locks, and is copied in native memory on its way there. With transactions of 64 MB, nodes of 512 MiB peaked at about 600 MiB
+  resident, and at 599 to 753 MiB while they caught up. No heap ran out, but a container with a hard limit would end them. Checkpoints need to go in pieces.
+- `AnswerFlow` bounds the requests that wait for room for a large answer by their number, and not by their bytes.
+- A waiting client sends its refused prewrites again every 128 ms or so, which takes time from the transactions that may go on. On four busy cores,
+  16 transactions of 100,000 keys at once nearly all timed out, where six at a time all committed.
+- Loads in progress, and the gaps in a page of a scan, are not counted.
