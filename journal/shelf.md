@@ -31,4 +31,5 @@ The record that a run leaves for earlier snapshots is such a row too. Splits, mo
 ## What is left
 
 - Pages that 0.3.0 spilled stay as they are until workers bring them back. Until then they have the old faults, but for those that a restore mends.
+- A backup `--at` a snapshot in the middle of a backfill that has ended since lacks the rest of that backfill: the table does not record when a job ended.
 - Buckets stamp a drop each by itself. A snapshot that is taken while `drop` is under way may have the observer with a part of its backlog, or with the notification of a run whose lock was still there.

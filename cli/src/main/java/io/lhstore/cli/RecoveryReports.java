@@ -54,8 +54,7 @@ final class RecoveryReports {
                 .forEach(node -> System.out.printf(
                         "node %d is given up: use an empty folder if its machine comes back%n", node));
         if (done.losses().stream().anyMatch(loss -> Groups.isBucket(loss.group()))) {
-            System.out.println("any observer may have lost pending notifications, also for the keys of buckets that"
-                    + " were split from these: see `lhstore observers backfill`");
+            System.out.println("any observer may have lost pending notifications: see `lhstore observers backfill`");
         }
         done.casualties().forEach(RecoveryReports::print);
         System.out.println("no transaction is left undecided");

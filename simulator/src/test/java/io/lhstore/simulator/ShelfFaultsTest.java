@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +34,13 @@ class ShelfFaultsTest extends Script {
 
     private final List<ByteString> tried = new ArrayList<>();
     private final List<ByteString> handled = new ArrayList<>();
+
+    private final List<Client> workers = new ArrayList<>();
+
+    @AfterEach
+    void dismiss() {
+        workers.forEach(worker -> worker.loop.end());
+    }
 
     @BeforeEach
     void littleMemory() {
@@ -263,6 +271,7 @@ class ShelfFaultsTest extends Script {
 
     private void hire(Predicate<ByteString> fails) {
         Client worker = client();
+        workers.add(worker);
         long number = tried.size() + world.now();
         worker.submit(() -> new Feed(worker.engine, NAME, number, 4, notice -> {
                     Txn txn = worker.engine.begin();
