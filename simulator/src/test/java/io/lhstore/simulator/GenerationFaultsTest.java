@@ -72,7 +72,8 @@ class GenerationFaultsTest extends Script {
         start(3, 1);
         put("k/", "kept");
         cluster.host(3).crash();
-        Lineage lineage = begin(cluster.host(1), 77, List.of(cluster.host(3)));
+        // No table records this generation, so it has to reach as far as the node that is added.
+        Lineage lineage = adopt(cluster.host(1), Lineages.extend(lineageOf(cluster.host(1)), 77, List.of(3), 4));
         restartEmpty(cluster.host(3));
         Host added = cluster.add(Member.Role.ANY);
         awaitRest();
@@ -143,6 +144,28 @@ class GenerationFaultsTest extends Script {
         healLate.run();
         seconds(5);
         assertThat(late.isUp()).isFalse();
+    }
+
+    @Test
+    void anEmptyFolderTakesNoIdThatOnlyTheOldSideGaveOut() {
+        Host late = admitOnTheOldSide();
+        restartEmpty(late);
+        seconds(5);
+
+        assertThat(late.inspect().getMember().getId()).isZero();
+    }
+
+    /** Node 4, which is down. The others are in a generation that began without it, and have the table that lists it. */
+    private Host admitOnTheOldSide() {
+        start(3, 1);
+        leftInPieces = true;
+        Host late = cluster.add(Member.Role.ANY);
+        eventually("it has joined", () -> cluster.member(late).isPresent());
+        seconds(3);
+        late.crash();
+        adopt(cluster.host(1), Lineages.extend(lineageOf(cluster.host(1)), 77, List.of(), 3));
+        seconds(2);
+        return late;
     }
 
     @Test
@@ -282,6 +305,10 @@ class GenerationFaultsTest extends Script {
                 id,
                 givenUp.stream().map(this::id).toList(),
                 cluster.layout.members().size());
+        return adopt(host, lineage);
+    }
+
+    private Lineage adopt(Host host, Lineage lineage) {
         Response answer;
         do {
             answer = await(ask(host, adopt(lineage)));

@@ -48,6 +48,22 @@ class IdentityTest {
     }
 
     @Test
+    void soIsOneThatWasGivenItsOwnerByAnUpgrade() {
+        found(7, 1, 2, 3, 4, 5, 6);
+        hosts.values().forEach(IdentityTest::forgetOwner);
+        hosts.values().forEach(Host::start);
+        world.run(2 * SECOND);
+        assertEachFolderIsRefusedElsewhere();
+    }
+
+    @Test
+    void andOneWithNoOwnerWhereEveryNodeHoldsEveryGroup() {
+        found(7, 1, 2, 3);
+        hosts.values().forEach(IdentityTest::forgetOwner);
+        assertEachFolderIsRefusedElsewhere();
+    }
+
+    @Test
     void aNewMachineAtADeadMembersAddressJoinsOnlyWhereItsJoinLeads() {
         found(7, 1, 2, 3, 4);
         startEmpty(4, 4, 5);
@@ -120,6 +136,40 @@ class IdentityTest {
         hosts.get(3).start();
         world.run(20 * SECOND);
         assertThat(clusters()).containsExactly(7L, 7L, 7L);
+    }
+
+    /** Leaves the folder as release 0.1.0 wrote it. */
+    private static void forgetOwner(Host host) {
+        host.crash();
+        Disk old = Disk.empty();
+        host.disk()
+                .log()
+                .replay(
+                        0,
+                        batch -> old.log()
+                                .append(batch.toBuilder()
+                                        .clearRecords()
+                                        .addAllRecords(batch.getRecordsList().stream()
+                                                .filter(record -> !record.hasOwner())
+                                                .toList())
+                                        .build()));
+        host.replaceDisk(old);
+    }
+
+    private void assertEachFolderIsRefusedElsewhere() {
+        hosts.values().forEach(Host::crash);
+        hosts.forEach((owner, source) -> hosts.values().stream()
+                .filter(host -> host != source)
+                .forEach(host -> {
+                    Disk own = host.disk();
+                    host.replaceDisk(source.disk());
+                    assertThatThrownBy(host::start)
+                            .isInstanceOf(MisconfiguredException.class)
+                            .hasMessageContaining("of node " + owner + " at " + address(owner));
+                    host.replaceDisk(own);
+                }));
+        hosts.values().forEach(Host::start);
+        assertThat(clusters()).containsOnly(7L);
     }
 
     private void found(long cluster, int... nodes) {

@@ -3,9 +3,12 @@ package io.lhstore.simulator;
 import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.protocol.wire.Start;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Wires;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,6 +125,53 @@ class TwinFaultsTest extends Script {
         host.crash();
         host.clock().shiftWall(-3_600_000);
         host.replaceDisk(Disk.empty());
+        host.start();
+        awaitRest();
+
+        assertThat(world.counts()).containsEntry("starts with too low a number", 1L);
+    }
+
+    @Test
+    void norAreItsLastFramesWhenPeersReadThemLate() {
+        start(5, 8);
+        Host host = cluster.host(5);
+        List<Wires.Cut> asleep = Stream.of(cluster.host(2), cluster.host(3))
+                .map(peer -> cluster.wires.cut(List.of(host.port()), List.of(peer.port()), true))
+                .toList();
+        seconds(12);
+        host.crash();
+        host.clock().shiftWall(-3_600_000);
+        host.replaceDisk(Disk.empty());
+        Hold<Start> refusals = hold(Start.class, start -> start.getNode() == 5).to(host.port());
+        host.start();
+        until("it is refused", refusals::hasCaught);
+        refusals.release();
+        for (Wires.Cut cut : asleep) {
+            world.run(SECOND / 5);
+            cut.repair();
+            world.run(2 * SECOND);
+        }
+
+        awaitRest();
+        assertThat(world.counts()).containsEntry("starts with too low a number", 1L);
+    }
+
+    @Test
+    void norAreRefusalsThatAreReadLate() {
+        start(3, 1);
+        Host host = cluster.host(3);
+        host.crash();
+        host.clock().shiftWall(-3_600_000);
+        host.replaceDisk(Disk.empty());
+        boolean[] late = {true};
+        cluster.wires.tap((from, to, frame) -> {
+            if (late[0] && frame.getStart() == 0 && frame.getStartsCount() > 0 && to.equals(host.port())) {
+                late[0] = false;
+                world.after(SECOND, () -> cluster.wires.inject(from, to, frame));
+                world.after(3 * SECOND, () -> cluster.wires.inject(from, to, frame));
+            }
+            return frame;
+        });
         host.start();
         awaitRest();
 

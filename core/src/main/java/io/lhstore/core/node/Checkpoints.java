@@ -205,12 +205,18 @@ final class Checkpoints {
             } else if (record.hasStart()) {
                 starts.restore(record.getStart());
             } else if (record.hasLineage()) {
+                starts.prepareFor(record.getLineage());
                 context.setLineage(record.getLineage());
             } else if (record.hasHighWater()) {
                 highWater.restore(record.getHighWater());
             } else if (record.hasSafePoint()) {
                 context.raiseSafePoint(record.getSafePoint(), record.getDeletionsFrom());
             } else {
+                if (record.hasVote()) {
+                    membership.ownership.witness(
+                            record.getVote(),
+                            replicas.obtain(record.getGroup()).raft().term());
+                }
                 replicas.replay(record);
             }
         }

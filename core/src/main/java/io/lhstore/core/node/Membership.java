@@ -8,6 +8,7 @@ import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.Lineages;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketState;
 import io.lhstore.protocol.wire.Configuration;
@@ -227,13 +228,21 @@ final class Membership {
         } else if (mayJoin(cluster)) {
             Table whole = tables.receive(table);
             Member listed = whole == null ? null : listed(whole.getMembersList(), started.getAddress());
-            if (whole != null && listed != null) {
+            if (whole != null && listed != null && !mayBeReused(listed.getId(), whole, frame.getLineage())) {
                 if (frame.hasLineage()) {
                     enterGeneration(frame.getLineage());
                 }
                 enter(whole, listed);
             }
         }
+    }
+
+    /** A node that has just entered a generation still has the table of an earlier one, with ids that only it gave out. */
+    private static boolean mayBeReused(int id, Table table, Lineage lineage) {
+        long generation = table.hasRecovery()
+                ? Lineages.current(table.getRecovery().getLineage())
+                : table.getParameters().getCluster();
+        return Lineages.after(lineage, generation).stream().anyMatch(later -> id > later.getLastMember());
     }
 
     void enterGeneration(Lineage lineage) {

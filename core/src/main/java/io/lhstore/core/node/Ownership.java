@@ -9,13 +9,20 @@ import io.lhstore.protocol.wire.LogRecord;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Owner;
 import io.lhstore.protocol.wire.Placement;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 
 /** Whose the data folder is. Under any other id, a node would delete the replicas that the table has elsewhere. */
 final class Ownership {
     private final String address;
     private final Context context;
     private Owner owner = Owner.getDefaultInstance();
+
+    /** The id under which the folder last stood for election, or 0, and those that it has voted for since. */
+    private int candidate;
+
+    private final Set<Integer> votedFor = new HashSet<>();
 
     Ownership(String address, Context context) {
         this.address = address;
@@ -26,9 +33,26 @@ final class Ownership {
         return owner;
     }
 
-    /** From a checkpoint or the log. */
+    /** From a checkpoint or the log. In a folder of release 0.1.0 it comes after the table, which went by the address. */
     void restore(Owner saved) {
         owner = saved;
+        if (saved.getNode() != 0 && context.self() != 0) {
+            identify();
+        }
+    }
+
+    /**
+     * From the log. Only a candidate enters a term with a vote, which is for itself. A voter first enters it with none.
+     *
+     * @param term the replica's term before the vote
+     */
+    void witness(LogRecord.Vote vote, long term) {
+        if (vote.getNode() != 0 && vote.getTerm() > term) {
+            candidate = vote.getNode();
+            votedFor.clear();
+        } else if (vote.getNode() != 0) {
+            votedFor.add(vote.getNode());
+        }
     }
 
     /** @param node 0 while the folder is only pledged to the cluster */
@@ -43,8 +67,7 @@ final class Ownership {
                 ? context.layout.member(owner.getNode())
                 : Membership.listed(context.layout.members(), address);
         if (member == null) {
-            throw new MisconfiguredException("the data folder is not that of the node at " + address
-                    + ", or that node was removed: advertise its old address, or use an empty folder");
+            throw belongsToAnother();
         }
         if (!member.getAddress().equals(address)) {
             throw belongsTo(member);
@@ -52,10 +75,14 @@ final class Ownership {
         return member.getId();
     }
 
-    /** Release 0.1.0 recorded no owner. The replicas tell instead: a folder holds only groups that name its node. */
+    /** Release 0.1.0 recorded no owner. The votes in its log tell instead, and that it holds only groups that name its node. */
     void adopt(Replicas replicas) {
         if (owner.getNode() != 0 || context.self() == 0) {
             return;
+        }
+        Member stood = context.layout.member(candidate);
+        if (stood != null && candidate != context.self()) {
+            throw belongsTo(stood);
         }
         Member likeliest = Objects.requireNonNull(context.layout.member(context.self()));
         int[] named = new int[context.layout.members().size() + 1];
@@ -77,7 +104,15 @@ final class Ownership {
         if (likeliest.getId() != context.self()) {
             throw belongsTo(likeliest);
         }
+        if (votedFor.contains(context.self())) {
+            throw belongsToAnother();
+        }
         record(context.layout.parameters().getCluster(), context.self());
+    }
+
+    private MisconfiguredException belongsToAnother() {
+        return new MisconfiguredException("the data folder is not that of the node at " + address
+                + ", or that node was removed: advertise its old address, or use an empty folder");
     }
 
     private MisconfiguredException belongsTo(Member member) {

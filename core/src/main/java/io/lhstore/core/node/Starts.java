@@ -2,7 +2,10 @@ package io.lhstore.core.node;
 
 import io.lhstore.core.io.Network;
 import io.lhstore.core.runtime.Context;
+import io.lhstore.protocol.Lineages;
 import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Generation;
+import io.lhstore.protocol.wire.Lineage;
 import io.lhstore.protocol.wire.LogEntry;
 import io.lhstore.protocol.wire.LogRecord;
 import io.lhstore.protocol.wire.PeerMessage;
@@ -18,43 +21,51 @@ import java.util.List;
  * the time that a start is proven in a group, a quorum of that group refuses every lower one for good.
  *
  * <p>The clock only helps to pick a number that is high enough. One that is too low costs another start.
+ *
+ * <p>No clock tells a twin from a dead start, since any frame may be read late. A peer that refuses one number asks the
+ * process with the highest to repeat it. Only one that runs beside the refused process can.
  */
 final class Starts {
     /** Below the milliseconds of a number, to tell apart two processes that began from copies of one disk. */
     private static final int RANDOM_BITS = 20;
 
-    /** How long an overtaken process looks for signs that the other is alive. */
+    /** How long an overtaken process waits for proof that the other is alive. */
     private static final int WATCH_MILLIS = 4000;
-
-    /** The other must have gone on for this long since. */
-    private static final int ALIVE_MILLIS = 1500;
 
     private static final long NEVER = Long.MIN_VALUE;
 
     private final Context context;
     private final Network network;
     private final Int2LongMap highest = new Int2LongOpenHashMap();
-    private final Int2LongMap heardAt = new Int2LongOpenHashMap();
-    private final Int2LongMap uptimes = new Int2LongOpenHashMap();
+
+    /** By node: a refused number that its highest start has yet to be asked about, and the last that it repeated. */
+    private final Int2LongMap refused = new Int2LongOpenHashMap();
+
+    private final Int2LongMap repeated = new Int2LongOpenHashMap();
     private final long beganAt;
 
     /** 0 until the first tick. */
     private long own;
 
     private long overtakenAt = NEVER;
-    private long otherFirstSeenAt = NEVER;
     private boolean restarting;
 
     Starts(Context context, Network network) {
         this.context = context;
         this.network = network;
-        heardAt.defaultReturnValue(NEVER);
         beganAt = context.now();
     }
 
     /** From a checkpoint or the log. */
     void restore(Start start) {
         highest.put(start.getNode(), start.getNumber());
+    }
+
+    /** Call before the node enters that lineage. The ids that it gives up may go to other nodes, with lower numbers. */
+    void prepareFor(Lineage lineage) {
+        for (Generation generation : Lineages.after(lineage, context.generation())) {
+            highest.keySet().removeIf((int node) -> node > generation.getLastMember());
+        }
     }
 
     List<Start> all() {
@@ -118,27 +129,20 @@ final class Starts {
             return false;
         }
         for (int i = 0; i < frame.getStartsCount(); i++) {
-            learn(frame.getStarts(i));
+            learn(connection, frame.getFrom(), frame.getStarts(i));
         }
         int from = frame.getFrom();
         if (frame.getStart() != 0 && !isOvertaken()) {
             raise(from, frame.getStart());
             if (frame.getStart() < highest.get(from)) {
-                refuse(connection, from);
+                refuse(connection, from, frame.getStart());
                 return false;
             }
-            hear(from, frame.getUptimeMillis());
+            if (refused.containsKey(from)) {
+                reply(connection, startOf(from).toBuilder().setChallenge(refused.remove(from)));
+            }
         }
         return !isOvertaken();
-    }
-
-    /** A late frame shows only that its sender lived when it sent it. Twice the time allows for unequal clocks. */
-    private void hear(int node, long uptime) {
-        long before = heardAt.get(node);
-        if (before == NEVER || uptime > uptimes.get(node)) {
-            long since = uptime - uptimes.put(node, uptime);
-            heardAt.put(node, before == NEVER ? context.now() : Math.min(context.now(), before + 2 * since));
-        }
     }
 
     /** It then hears nobody, and will soon stop. */
@@ -146,12 +150,18 @@ final class Starts {
         return overtakenAt != NEVER;
     }
 
-    /** On the same connection, since the address may lead to the other process. */
-    private void refuse(long connection, int node) {
-        Start.Builder start = startOf(node).toBuilder();
-        if (heardAt.get(node) != NEVER) {
-            start.setSilentMillis(context.now() - heardAt.get(node));
+    private void refuse(long connection, int node, long number) {
+        Start.Builder refusal = startOf(node).toBuilder();
+        if (repeated.get(node) == number) {
+            refusal.setRunsBeside(number).setSilentMillis(0);
+        } else {
+            refused.put(node, number);
         }
+        reply(connection, refusal);
+    }
+
+    /** On the same connection, since the address may lead to the other process. */
+    private void reply(long connection, Start.Builder start) {
         network.reply(
                 connection,
                 Frame.newBuilder()
@@ -163,21 +173,21 @@ final class Starts {
                         .build());
     }
 
-    private void learn(Start start) {
+    private void learn(long connection, int from, Start start) {
         raise(start.getNode(), start.getNumber());
-        if (start.getNode() != context.self() || start.getNumber() <= own) {
+        if (start.getNode() == from && start.getRunsBeside() != 0) {
+            repeated.put(from, start.getRunsBeside());
+        }
+        if (start.getNode() != context.self()) {
             return;
         }
-        if (!isOvertaken()) {
+        if (start.getNumber() == own && start.getChallenge() != 0) {
+            reply(connection, start.toBuilder().clearChallenge().setRunsBeside(start.getChallenge()));
+        }
+        if (start.getNumber() > own && !isOvertaken()) {
             overtakenAt = context.now();
         }
-        long seenAt = context.now() - start.getSilentMillis();
-        if (!start.hasSilentMillis() || seenAt <= overtakenAt) {
-            return;
-        }
-        if (otherFirstSeenAt == NEVER) {
-            otherFirstSeenAt = seenAt;
-        } else if (seenAt - otherFirstSeenAt > ALIVE_MILLIS) {
+        if (start.getRunsBeside() == own) {
             throw new MisconfiguredException("another process is running as node " + context.self()
                     + ", with the same address, and has taken this one's place: give each node an address of its own");
         }
@@ -186,7 +196,6 @@ final class Starts {
     private void raise(int node, long number) {
         if (number > highest.get(node)) {
             highest.put(node, number);
-            heardAt.remove(node);
             context.log.append(LogRecord.newBuilder().setStart(startOf(node)).build());
         }
     }
