@@ -19,6 +19,8 @@ import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Wires;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -153,6 +155,27 @@ class GenerationFaultsTest extends Script {
         seconds(5);
 
         assertThat(late.inspect().getMember().getId()).isZero();
+    }
+
+    @ParameterizedTest(name = "the nodes restart: {0}")
+    @ValueSource(booleans = {false, true})
+    void theStartOfSuchAnIdIsNotPassedOn(boolean restart) {
+        admitOnTheOldSide();
+        if (restart) {
+            List<Host> running = cluster.running();
+            running.forEach(Host::crash);
+            running.forEach(Host::start);
+            seconds(5);
+        }
+        Set<Integer> mentioned = new TreeSet<>();
+        cluster.wires.tap((from, to, frame) -> {
+            frame.getStartsList().forEach(start -> mentioned.add(start.getNode()));
+            return frame;
+        });
+        restartEmpty(followers(0).getFirst());
+        seconds(5);
+
+        assertThat(mentioned).containsExactly(1, 2, 3);
     }
 
     /** Node 4, which is down. The others are in a generation that began without it, and have the table that lists it. */

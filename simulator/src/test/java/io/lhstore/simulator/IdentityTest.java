@@ -13,11 +13,13 @@ import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.protocol.wire.Start;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Hardware;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Wires;
 import io.lhstore.simulator.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -136,6 +138,31 @@ class IdentityTest {
         hosts.get(3).start();
         world.run(20 * SECOND);
         assertThat(clusters()).containsExactly(7L, 7L, 7L);
+    }
+
+    @Test
+    void anOrderToTrustIsOnlyForTheProcessThatItNames() {
+        found(7, 1, 2, 3);
+        Start meant = Start.newBuilder()
+                .setNode(2)
+                .setNumber(hosts.get(2).inspect().getStart())
+                .build();
+        assertThat(trust(2, meant)).containsExactly(Code.OK);
+        assertThat(trust(3, meant)).containsExactly(Code.INVALID);
+        hosts.get(2).crash();
+        hosts.get(2).start();
+        assertThat(trust(2, meant)).containsExactly(Code.INVALID);
+    }
+
+    private List<Code> trust(int node, Start addressee) {
+        List<Code> answers = new ArrayList<>();
+        probe.ask(
+                hosts.get(node),
+                Request.newBuilder()
+                        .setAdmin(AdminRequest.newBuilder().setTrust(true).setAddressee(addressee)),
+                answer -> answers.add(answer.getCode()));
+        world.run(SECOND);
+        return answers;
     }
 
     /** Leaves the folder as release 0.1.0 wrote it. */

@@ -86,8 +86,8 @@ public final class Node {
         coordination = new Coordination(context, router, directory, admission);
         sweeper = new Sweeper(context, replicas, coordination, admission, bucketServices);
         membership = new Membership(self, seeds, context, replicas);
-        succession = new Succession(context, membership, environment.network());
         starts = new Starts(context, environment.network());
+        succession = new Succession(context, membership, starts, environment.network());
         reporter = new Reporter(context, replicas, membership, directory, router, sweeper);
         checkpoints = new Checkpoints(context, environment, replicas, membership, starts, highWater);
         upkeep = new Upkeep(context, replicas, environment.log());
@@ -205,6 +205,7 @@ public final class Node {
                 .setMember(membership.self())
                 .setCluster(context.layout.parameters().getCluster())
                 .setLineage(context.lineage())
+                .setStart(starts.own().getNumber())
                 .setTableVersion(context.layout.version())
                 .setRefilling(membership.isRefilling())
                 .setDiskFull(context.disk.isFull())
@@ -308,11 +309,7 @@ public final class Node {
             case ERRAND -> context.surroundings.run(request.getAdmin().getErrand());
             case FETCH_TABLE -> Response.newBuilder().setTable(membership.tables.forClient(request.getFetchTable()));
             case REBUILD_CONTROL -> recovery.rebuildControl(request.getAdmin().getRebuildControl());
-            case TRUST ->
-                trustDisk()
-                        ? Response.newBuilder()
-                        : refusal(
-                                Code.INVALID, "the node started with an empty or damaged disk, which can't be current");
+            case TRUST -> trust(request.getAdmin());
             default -> null;
         };
     }
@@ -326,6 +323,17 @@ public final class Node {
         } catch (IllegalArgumentException e) {
             return refusal(Code.INVALID, String.valueOf(e.getMessage()));
         }
+    }
+
+    private Response.Builder trust(AdminRequest order) {
+        if (order.hasAddressee() && !order.getAddressee().equals(starts.own())) {
+            return refusal(
+                    Code.INVALID,
+                    "this is node " + context.self() + ", and not the process that the order was meant for");
+        }
+        return trustDisk()
+                ? Response.newBuilder()
+                : refusal(Code.INVALID, "the node started with an empty or damaged disk, which can't be current");
     }
 
     /** The groups that an emptied disk has got back count: the others may be waiting for a recovery that needs them. */

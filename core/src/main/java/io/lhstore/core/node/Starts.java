@@ -68,6 +68,11 @@ final class Starts {
         }
     }
 
+    /** Of this process. */
+    Start own() {
+        return Start.newBuilder().setNode(context.self()).setNumber(own).build();
+    }
+
     List<Start> all() {
         return highest.keySet().intStream().sorted().mapToObj(this::startOf).toList();
     }

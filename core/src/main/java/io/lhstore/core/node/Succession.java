@@ -40,6 +40,7 @@ final class Succession {
 
     private final Context context;
     private final Membership membership;
+    private final Starts starts;
     private final Network network;
     private final Period greeting;
     private final SortedSet<Integer> rivals = new TreeSet<>();
@@ -47,7 +48,8 @@ final class Succession {
     private long mentionUntil;
     private int unsynced;
 
-    Succession(Context context, Membership membership, Network network) {
+    Succession(Context context, Membership membership, Starts starts, Network network) {
+        this.starts = starts;
         this.network = network;
         this.context = context;
         this.membership = membership;
@@ -162,6 +164,7 @@ final class Succession {
             throw new MisconfiguredException("node " + context.self() + " was removed from its cluster by a recovery,"
                     + " which gave up its disk: use an empty data folder to rejoin. This one is as it was");
         }
+        starts.prepareFor(lineage);
         membership.enterGeneration(lineage);
         unsynced++;
         context.log.afterSync(() -> unsynced--);
