@@ -133,6 +133,11 @@ public final class Layout {
         return header.getVersion();
     }
 
+    /** An order that this version lacks was acknowledged after this Unix time. 0 if none is known. */
+    public long writtenMillis() {
+        return header.getWrittenMillis();
+    }
+
     public int buckets() {
         return header.getBuckets();
     }

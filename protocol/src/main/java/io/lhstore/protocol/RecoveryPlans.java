@@ -1,10 +1,13 @@
 package io.lhstore.protocol;
 
+import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Lineage;
 import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.RecoveryPlanOrBuilder;
 import io.lhstore.protocol.wire.StrandedTransaction;
+import io.lhstore.protocol.wire.SweepPlan;
+import io.lhstore.protocol.wire.SweepTask;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +46,12 @@ public final class RecoveryPlans {
      * The plan as it is recorded in place of the last one, whose report it keeps. That one may have gone on since this was
      * made, so only whoever records it knows which verdicts it has to take over.
      */
-    public static RecoveryPlan succeed(RecoveryPlan last, RecoveryPlan plan) {
+    public static RecoveryPlan succeed(Layout layout, RecoveryPlan plan) {
+        RecoveryPlan last = layout.recovery();
         RecoveryPlan.Builder next = plan.toBuilder().clearTransactions().clearEarlier();
+        next.addAllUndone(undone(layout.jobs(), plan));
         if (isRunning(last)) {
+            next.addAllStopped(last.getStoppedList()).setHold(last.getHold());
             last.getTransactionsList().stream()
                     .filter(StrandedTransaction::getDecided)
                     .forEach(next::addTransactions);
@@ -59,6 +65,22 @@ public final class RecoveryPlans {
                     .addEarlier(last.toBuilder().clearEarlier().setLineage(own));
         }
         return next.build();
+    }
+
+    /** Nothing of a sweep commits above its lease. */
+    private static List<SweepTask> undone(List<ClusterJob> jobs, RecoveryPlan plan) {
+        long doubt = plan.getGroupsList().stream()
+                .filter(lost -> Groups.isBucket(lost.getGroup()))
+                .mapToLong(LostGroup::getSinceMillis)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        return jobs.stream()
+                .filter(job -> job.hasSweep() && !SweepPlans.isRunning(job))
+                .map(ClusterJob::getSweep)
+                .filter(sweep -> !sweep.getTask().getDryRun() && Timestamps.millis(sweep.getLease()) > doubt)
+                .map(SweepPlan::getTask)
+                .distinct()
+                .toList();
     }
 
     /** For people. */

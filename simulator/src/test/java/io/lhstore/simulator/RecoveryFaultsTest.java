@@ -780,7 +780,7 @@ class RecoveryFaultsTest extends Script {
     }
 
     @Test
-    void bucketsFollowTheRebuiltTableThoughTheyHaveLoggedLaterObservers() {
+    void aRebuiltTableKeepsTheObserversThatOnlyBucketsHaveLogged() {
         start(4, 1);
         Host leader = leader(0);
         List<Hold<PeerMessage>> news = cluster.hosts().subList(3, 7).stream()
@@ -802,7 +802,7 @@ class RecoveryFaultsTest extends Script {
         seconds(5);
         assertThat(backlog().getObserversList())
                 .extracting(part -> part.getDefinition().getName())
-                .containsExactly("new");
+                .containsExactly("all", "new");
     }
 
     @Test

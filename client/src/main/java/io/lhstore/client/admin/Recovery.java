@@ -11,11 +11,14 @@ import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
+import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.StrandedTransaction;
+import io.lhstore.protocol.wire.SweepTask;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -88,6 +91,27 @@ public final class Recovery {
             return recorded.getTransactionsList().stream()
                     .filter(StrandedTransaction::getDecided)
                     .map(Casualty::of)
+                    .toList();
+        }
+
+        /** The sweeps and expiry rules that it has stopped, in the words of their commands, once it has begun. */
+        public List<String> stoppedSweeps() {
+            return commands(recorded.getStoppedList());
+        }
+
+        /** The hold that keeps old versions until an operator has checked a rebuilt control group's table. */
+        public Optional<String> hold() {
+            return Optional.of(recorded.getHold()).filter(name -> !name.isEmpty());
+        }
+
+        /** Of the last few sweeps that had ended, those whose writes a rebuilt bucket may lack. */
+        public List<String> undoneSweeps() {
+            return commands(recorded.getUndoneList());
+        }
+
+        private static List<String> commands(List<SweepTask> tasks) {
+            return tasks.stream()
+                    .map(task -> new Sweep.Task(task.toBuilder()).toString())
                     .toList();
         }
 
@@ -185,12 +209,27 @@ public final class Recovery {
             boolean repeated = !lost.isEmpty() && last.getLostList().containsAll(lost);
             return repeated ? Optional.of(new Plan(last, true, null)) : Optional.empty();
         }
-        RecoveryPlan plan = losses.plan(random.nextLong(1, Long.MAX_VALUE));
+        RecoveryPlan plan = withLastOrders(losses.plan(random.nextLong(1, Long.MAX_VALUE)), view);
         String controlHost = RecoveryPlans.find(plan, Groups.CONTROL)
                 .map(LostGroup::getHost)
                 .map(id -> Objects.requireNonNull(view.layout().member(id)).getAddress())
                 .orElse(null);
         return Optional.of(new Plan(plan, false, controlHost));
+    }
+
+    /** Adds what the nodes know of a lost control group's last orders. */
+    private static RecoveryPlan withLastOrders(RecoveryPlan planned, View view) {
+        RecoveryPlan.Builder plan = planned.toBuilder();
+        for (LostGroup.Builder lost : plan.getGroupsBuilderList()) {
+            if (lost.getGroup() == Groups.CONTROL && lost.getHost() != 0) {
+                lost.setSinceMillis(view.layout().writtenMillis());
+                view.nodes().stream()
+                        .map(NodeInfo::getObservers)
+                        .max(Comparator.comparingLong(ObserverSet::getVersion))
+                        .ifPresent(plan::setObservers);
+            }
+        }
+        return plan.build();
     }
 
     /**

@@ -29,6 +29,8 @@ public final class Controller {
     /** The oracle's leader says so at least once in this many reports. */
     private static final int ORACLE_REPORTS = 30;
 
+    private static final int DATED_LEVEL = 4;
+
     private final Layout layout;
     private final Settings settings;
     private final Roster roster;
@@ -81,8 +83,9 @@ public final class Controller {
         balancer = new Balancer(plan, ring, placer, splitter, tolerance);
         leaderBalancer = new LeaderBalancer(plan, ring, placer, splitter, tolerance);
         catalog = new ObserverCatalog(layout);
-        jobs = new Jobs(
-                layout, catalog, new SweepPasses(layout, catalog, safePoint::fence, () -> now, clock::wallMillis));
+        Horizons horizons = new Horizons(
+                layout, safePoint::fence, () -> plan.allMeasured() || now >= settings.get(Setting.DOWN_MILLIS));
+        jobs = new Jobs(layout, catalog, new SweepPasses(layout, catalog, horizons, () -> now, clock::wallMillis));
         retirement = new Retirement(plan, roster);
         slowNodes = new SlowNodes(roster, settings);
         reconfiguration = new Reconfiguration(layout.parameters());
@@ -223,6 +226,7 @@ public final class Controller {
                 .setVersion(layout.version() + 1)
                 .setBuckets(plan.image())
                 .setFeatureLevel(featureLevel)
+                .setWrittenMillis(featureLevel < DATED_LEVEL ? 0 : writtenMillis())
                 .setObservers(catalog.observers())
                 .setExcusal(safePoint.excuses.excusal())
                 .setFence(safePoint.fence())
@@ -233,6 +237,11 @@ public final class Controller {
                 .addAllMembers(members)
                 .addAllPlacements(plan.changes())
                 .build();
+    }
+
+    /** A new leader knows no time at first, and an earlier one is a bound too. */
+    private long writtenMillis() {
+        return clock.wallMillis() != 0 ? clock.wallMillis() : layout.writtenMillis();
     }
 
     /** Time in which this node was paused, or its clock jumped, is not silence of the others. */

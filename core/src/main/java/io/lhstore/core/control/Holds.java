@@ -90,7 +90,7 @@ final class Holds {
             return "there is no hold named " + order.getName() + ": it may have ended";
         } else if (order.getTimestamp() != 0 && order.getTimestamp() < oldest) {
             return "timestamp " + order.getTimestamp() + " is too old to hold: clean-up has reached " + oldest;
-        } else if (held == null && holds.size() == MOST) {
+        } else if (held == null && holds.size() >= MOST) {
             return "there are " + MOST + " holds already";
         }
         holds.remove(held);

@@ -1,14 +1,12 @@
 package io.lhstore.core.control;
 
 import io.lhstore.core.runtime.PeerContext.Question;
-import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.RecoveryPlans;
 import io.lhstore.protocol.SweepPlans;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
-import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Report;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -44,7 +42,7 @@ final class SweepPasses implements JobKind {
 
     private final Layout layout;
     private final ObserverCatalog catalog;
-    private final LongSupplier fence;
+    private final Horizons horizons;
     private final LongSupplier clock;
     private final LongSupplier wallMillis;
 
@@ -65,15 +63,16 @@ final class SweepPasses implements JobKind {
     }
 
     SweepPasses(
-            Layout layout, ObserverCatalog catalog, LongSupplier fence, LongSupplier clock, LongSupplier wallMillis) {
+            Layout layout, ObserverCatalog catalog, Horizons horizons, LongSupplier clock, LongSupplier wallMillis) {
         this.layout = layout;
         this.catalog = catalog;
-        this.fence = fence;
+        this.horizons = horizons;
         this.clock = clock;
         this.wallMillis = wallMillis;
     }
 
     void hear(Report report) {
+        report.getGroupsList().forEach(horizons::hear);
         for (SweepReport sweep : report.getSweepsList()) {
             Watch watch = watches.get(sweep.getRound());
             if (watch != null) {
@@ -99,18 +98,13 @@ final class SweepPasses implements JobKind {
             return rule
                     ? "a cluster has at most " + MOST_RULES + " expiry rules"
                     : MOST_OTHERS + " sweeps are running already: see `lhstore sweeps`";
-        } else if (task.getAction() == Action.REWIND && task.getTo() < oldestSnapshot()) {
-            return "nothing was rewound, since timestamp " + task.getTo() + " is too old: history is kept from "
-                    + oldestSnapshot() + " on. To keep more of it, take a hold beforehand";
         }
-        return missingObserver(task);
+        String lack = missingHistory(task);
+        return lack != null ? "nothing was rewound, since " + lack : missingObserver(task);
     }
 
-    /** A bucket that a recovery has rebuilt answers no earlier snapshot. */
-    private long oldestSnapshot() {
-        RecoveryPlan recovery = layout.recovery();
-        boolean rebuilt = recovery.getGroupsList().stream().anyMatch(lost -> Groups.isBucket(lost.getGroup()));
-        return Math.max(fence.getAsLong(), rebuilt ? recovery.getTimestamp() : 0);
+    private @Nullable String missingHistory(SweepTask task) {
+        return task.getAction() == Action.REWIND ? horizons.lack(task.getTo()) : null;
     }
 
     private @Nullable String missingObserver(SweepTask task) {
@@ -188,6 +182,13 @@ final class SweepPasses implements JobKind {
             writtenBefore = Timestamps.ofMillis(Math.max(1, millis));
         } else if (task.getAction() == Action.REWIND && task.getTo() > timestamp) {
             stop(job, "timestamp " + task.getTo() + " is in the future: the newest is " + timestamp);
+            return;
+        } else if (task.getAction() == Action.REWIND && !horizons.areKnown()) {
+            return;
+        }
+        String lack = missingHistory(task);
+        if (lack != null) {
+            stop(job, "nothing was rewound, since " + lack);
             return;
         }
         job.clearProgress()

@@ -6,6 +6,7 @@ import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.txn.BucketService;
 import io.lhstore.protocol.wire.NodeInfo;
+import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.raft.Leader;
 import io.lhstore.raft.Raft;
@@ -35,6 +36,11 @@ final class Inspection {
                 if (leads) {
                     info.setLeaderCount(info.getLeaderCount() + 1)
                             .setLockCount(info.getLockCount() + bucket.locks().size());
+                }
+                ObserverSet logged = bucket.pending().observers();
+                if (what.getAllReplicas()
+                        && logged.getVersion() > info.getObservers().getVersion()) {
+                    info.setObservers(logged);
                 }
                 if (leads && bucket.availability().isClosed()) {
                     info.addClosedBuilder()

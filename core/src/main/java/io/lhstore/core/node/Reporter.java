@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The node's exchange with the control group: reports go up, and the table comes down. */
 final class Reporter {
+    private static final int HORIZON_LEVEL = 4;
+
     /** Every fact is repeated once in this many reports, in case one was lost. */
     private static final int ROTATION = 25;
     /** On a node that leads many groups, the rotation takes longer instead. */
@@ -266,6 +268,10 @@ final class Reporter {
         if (machine instanceof Bucket bucket && Restorations.running(context.layout.jobs()) != null) {
             fact.setRestore(bucket.availability().step());
         }
+        if (machine instanceof Bucket bucket && context.layout.featureLevel() >= HORIZON_LEVEL) {
+            fact.setHorizon(bucket.availability().horizon())
+                    .setClosed(bucket.availability().isClosed());
+        }
         return fact.setLevel(machine.level())
                 .setConfiguration(applied.getConfiguration())
                 .setConfigIndex(applied.getConfigurationIndex())
@@ -280,6 +286,8 @@ final class Reporter {
         return last == null
                 || fact.getGroup() == Groups.ORACLE
                 || last.getClean() != fact.getClean()
+                || last.getHorizon() != fact.getHorizon()
+                || last.getClosed() != fact.getClosed()
                 || !last.getRestore().equals(fact.getRestore())
                 || Math.abs(last.getBytes() - fact.getBytes()) > last.getBytes() / 50
                 || placement == null

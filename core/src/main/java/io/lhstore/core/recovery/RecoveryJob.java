@@ -95,7 +95,7 @@ public final class RecoveryJob {
         RecoveryPlan order = ordered;
         ordered = null;
         if (order != null && isNext(order)) {
-            return RecoveryPlans.succeed(layout.recovery(), sparingNewcomers(order, change));
+            return RecoveryPlans.succeed(layout, sparingNewcomers(order, change));
         }
         RecoveryPlan plan = current();
         if (!RecoveryPlans.isRunning(plan) || context.generation() != RecoveryPlans.id(plan)) {

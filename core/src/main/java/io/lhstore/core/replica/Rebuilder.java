@@ -161,9 +161,10 @@ public final class Rebuilder {
     private Table table() {
         Table.Builder table = context.layout.since(0).toBuilder()
                 .setVersion(first)
-                .setRecovery(RecoveryPlans.succeed(context.layout.recovery(), plan));
+                .setRecovery(RecoveryPlans.succeed(context.layout, plan));
+        ForgottenOrders.allowFor(table, context.clock.wall());
         if (context.layout.featureLevel() >= OBSERVERS_LEVEL) {
-            // A bucket may have logged later definitions than this table has.
+            // A replica that the plan knows nothing of may have logged later definitions.
             table.getObserversBuilder().setVersion(first);
         }
         List<Integer> down = RecoveryPlans.givenUp(plan);
