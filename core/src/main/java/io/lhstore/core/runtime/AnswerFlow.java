@@ -20,6 +20,9 @@ final class AnswerFlow {
     /** One destination is given another large answer while it has less than this on its way. */
     static final int WINDOW_BYTES = 2 << 20;
 
+    /** More than an id and a timestamp take. */
+    private static final int BARE_ANSWER_BYTES = 24;
+
     enum Verdict {
         SEND,
         HELD,
@@ -60,14 +63,15 @@ final class AnswerFlow {
         this.queuedFor = queuedFor;
         this.room = room;
         mostHeld = settings.get(Setting.REQUEST_LIMIT);
-        largeBytes = Math.max(16, settings.get(Setting.BATCH_BYTES) / 256);
+        largeBytes = Math.max(BARE_ANSWER_BYTES, settings.get(Setting.BATCH_BYTES) / 256);
     }
 
     Verdict offer(long destination, Response answer, Runnable serveAgain) {
         Line line = lines.get(destination);
         boolean expected = line != null && endReservation(line, answer.getId());
         int bytes = answer.getSerializedSize();
-        if (bytes < largeBytes) {
+        // Only data can be asked for again. OVERLOADED in place of a commit's outcome would say that nothing was done.
+        if (bytes < largeBytes || answer.getCode() != Response.Code.OK) {
             return Verdict.SEND;
         }
         if (line == null) {

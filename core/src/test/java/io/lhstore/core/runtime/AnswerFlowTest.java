@@ -59,6 +59,24 @@ class AnswerFlowTest {
         assertThat(serve(1, 1000)).isEqualTo(Verdict.REFUSE);
     }
 
+    @Test
+    void whatIsKnownOfACommitIsNeverReplacedByARefusal() {
+        AnswerFlow full = new AnswerFlow(
+                _ -> AnswerFlow.WINDOW_BYTES,
+                () -> 0,
+                Settings.DEFAULTS.with(Setting.REQUEST_LIMIT, 100).with(Setting.BATCH_BYTES, 4096));
+        for (int id = 0; id < 100; id++) {
+            full.offer(1, Response.newBuilder().setId(id).setValue(VALUE).build(), () -> {});
+        }
+        Response.Builder answer = Response.newBuilder().setId(Long.MAX_VALUE);
+
+        assertThat(List.of(
+                        answer.clone().setTimestamp(Long.MAX_VALUE),
+                        answer.clone().setCode(Response.Code.UNDECIDED).setDetail("a long key".repeat(1000))))
+                .map(each -> full.offer(1, each.build(), () -> {}))
+                .containsOnly(Verdict.SEND);
+    }
+
     private Verdict serve(int to, long id) {
         reads++;
         Response answer = Response.newBuilder().setId(id).setValue(VALUE).build();
