@@ -13,18 +13,24 @@ class FindingsTest {
         Collection<StrandedTransaction> listed = list(1000, 2200);
 
         assertThat(listed).hasSize(1000).allMatch(each -> each.getPrimary().equals(key(each.getStart(), 0, 20)));
-        assertThat(listed.stream().mapToInt(StrandedTransaction::getSerializedSize).sum())
+        assertThat(listed.stream()
+                        .mapToInt(StrandedTransaction::getSerializedSize)
+                        .sum())
                 .isBetween(1 << 20, 2 << 20);
     }
 
     @Test
     void eachGetsOneKeyBeforeAnyGetsMore() {
-        assertThat(list(300, 2200)).extracting(StrandedTransaction::getLockedCount).containsOnly(1, 2);
+        assertThat(list(300, 2200))
+                .extracting(StrandedTransaction::getLockedCount)
+                .containsOnly(1, 2);
     }
 
     @Test
     void aShortListHasSixteenKeysOfEach() {
-        assertThat(list(100, 200)).extracting(StrandedTransaction::getLockedCount).containsOnly(16);
+        assertThat(list(100, 200))
+                .extracting(StrandedTransaction::getLockedCount)
+                .containsOnly(16);
     }
 
     private static Collection<StrandedTransaction> list(int transactions, int keyBytes) {
