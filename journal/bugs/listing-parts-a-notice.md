@@ -18,7 +18,7 @@ A page ends before all rows of a notice, unless it has listed that notice. A len
 
 ## Test
 
-The seeds. The plant `listing-parts-a-notice` puts the bug back.
+`ShelfFaultsTest.runsBetweenThePagesOfAListingHideNothing`. It fails with the plant `listing-parts-a-notice`, which puts the bug back.
 
 ## Cost
 

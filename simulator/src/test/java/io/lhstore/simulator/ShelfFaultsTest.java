@@ -13,6 +13,7 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.ReservedRows;
+import io.lhstore.protocol.Shelved;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.ObserverDefinition;
@@ -90,6 +91,31 @@ class ShelfFaultsTest extends Script {
 
         assertThat(listed(Range.ALL, between)).containsExactlyInAnyOrderElementsOf(early);
         assertThat(listed(Range.ALL, after)).containsExactlyInAnyOrderElementsOf(all);
+    }
+
+    @Test
+    void runsBetweenThePagesOfAListingHideNothing() {
+        settings = settings.with(Setting.BATCH_BYTES, 500);
+        start(3, 1);
+        define("c");
+        List<ByteString> all = writeRows("row/c", 30);
+        long snapshot = hold();
+        List<ByteString> listed = new ArrayList<>();
+        BucketBacklog page = BucketBacklog.newBuilder()
+                .setResume(Keys.startOf(Keys.position(all.getFirst())))
+                .build();
+        while (!Shelved.is(page.getResume())) {
+            ByteString from = page.getResume();
+            page = await(on(someone, () -> Backlogs.page(someone.engine, from, snapshot)));
+            listed.addAll(page.getNoticesList());
+            assertThat(page.getResume()).isNotEmpty();
+        }
+        hire(_ -> false);
+        until("all are handled", () -> handled.size() >= all.size());
+        seconds(1);
+
+        listed.addAll(listed(page.getResume(), page.getLastPosition(), snapshot));
+        assertThat(listed).hasSameElementsAs(all);
     }
 
     @Test
@@ -249,8 +275,12 @@ class ShelfFaultsTest extends Script {
 
     /** What a backup would write to the file of that range. */
     private List<ByteString> listed(Range range, long snapshot) {
+        return listed(Keys.startOf(range.first()), range.last(), snapshot);
+    }
+
+    private List<ByteString> listed(ByteString first, long last, long snapshot) {
         List<ByteString> notices = new ArrayList<>();
-        for (ByteString from = Keys.startOf(range.first()); ; ) {
+        for (ByteString from = first; ; ) {
             ByteString asked = from;
             BucketBacklog page = await(on(someone, () -> Backlogs.page(someone.engine, asked, snapshot)));
             notices.addAll(page.getNoticesList());
@@ -262,7 +292,7 @@ class ShelfFaultsTest extends Script {
                     .getEntriesList()
                     .forEach(entry -> notices.addAll(
                             Backlogs.noticesIn(entry.getValue().substring(1).toByteArray())));
-            if (page.getResume().isEmpty() && page.getLastPosition() == range.last()) {
+            if (page.getResume().isEmpty() && page.getLastPosition() == last) {
                 return notices;
             }
             from = page.getResume().isEmpty() ? Keys.startOf(page.getLastPosition() + 1) : page.getResume();
