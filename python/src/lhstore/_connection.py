@@ -12,7 +12,7 @@ import google_crc32c
 from google.protobuf.message import DecodeError
 
 from lhstore._errors import LimitError
-from lhstore._schema import Frame, Message, Request
+from lhstore._schema import OK, UNSUPPORTED, Frame, Message, Request
 
 TICK_SECONDS = 0.1
 
@@ -20,6 +20,7 @@ _PREAMBLE = b"LHST\0\0\0\1"
 _HEADER = struct.Struct(">II")
 _FRAME_BYTES = 32 << 20
 _FRAME_TARGET_BYTES = 1 << 20
+_COORDINATOR_LEVEL = 3
 _PING_TICKS = 3
 _IDLE_TICKS = 50
 
@@ -196,6 +197,10 @@ class Connection(asyncio.Protocol):
             return
         if self._believe(frame):
             for response in frame.responses:
+                # A node of level 1 answers OK to what it does not know.
+                if response.code == OK and frame.supported_level < _COORDINATOR_LEVEL:
+                    response.code = UNSUPPORTED
+                    response.detail = f"this needs feature level {_COORDINATOR_LEVEL}: finish upgrading the nodes"
                 self._answer(response.id, response)
         else:
             self.close("the node belongs to another cluster, or a recovery has given it up")

@@ -20,4 +20,5 @@ CONFLICT: int = Response.CONFLICT
 ROLLED_BACK: int = Response.ROLLED_BACK
 UNDECIDED: int = Response.UNDECIDED
 TOO_OLD: int = Response.TOO_OLD
-REFUSALS: frozenset[int] = frozenset({Response.INVALID, Response.FORBIDDEN, Response.UNSUPPORTED})
+UNSUPPORTED: int = Response.UNSUPPORTED
+REFUSALS: frozenset[int] = frozenset({Response.INVALID, Response.FORBIDDEN, UNSUPPORTED})

@@ -112,6 +112,7 @@ final class RestoreErrand {
     }
 
     private ClusterJob begin() {
+        store.admin().copying().layoutFor(errand);
         ClusterJob last = restores.newest().orElse(null);
         if (last != null && last.getCommand() == errand.getId()) {
             // This node has taken over from another, and must not begin again what was abandoned meanwhile.

@@ -10,6 +10,9 @@ public final class ReservedRows {
     private static final long STAND_IN_PREFIX = 0xFF6C_6870_7269_6DFFL;
     private static final int STAND_IN_BYTES = 2 * Long.BYTES;
 
+    /** A restore of 0.2.0 gives this key a value before it loads its first key, and deletes it after its last. */
+    public static final ByteString RESTORE_MARK = standIn(0);
+
     private ReservedRows() {}
 
     /** A short key that nobody else uses. To delete it changes nothing, and leaves the record that a primary needs. */

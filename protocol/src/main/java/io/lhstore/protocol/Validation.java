@@ -43,6 +43,9 @@ final class Validation {
         if (!Keys.isValid(request.getPrewrite().getPrimary())) {
             return "the primary key is malformed";
         }
+        if (request.getPrewrite().hasValue() && request.getKey().equals(ReservedRows.RESTORE_MARK)) {
+            return "this command is too old to restore into this cluster: use that of the nodes' release";
+        }
         if (request.getPrewrite().getValue().size() > Limits.STORED_VALUE_BYTES) {
             return "the value is over " + Limits.VALUE_BYTES + " bytes";
         }

@@ -7,8 +7,10 @@ import io.lhstore.client.driver.Driver;
 import io.lhstore.client.driver.Pager;
 import io.lhstore.client.driver.ScanPages;
 import io.lhstore.client.engine.Backlogs;
+import io.lhstore.protocol.FeatureLevel;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.LoadPage;
+import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.ErrandState;
@@ -24,6 +26,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The steps of backup and restore, in the terms of the wire protocol. Applications use {@link Backups}. */
 public final class Copying {
@@ -36,8 +39,9 @@ public final class Copying {
         }
     }
 
-    private static final int FEATURE_LEVEL = 2;
-    private static final int CHAINS_FEATURE_LEVEL = 3;
+    /** Older nodes misread the files of a backup that a newer one began, and leave notifications out of a restore. */
+    private static final int READING_LEVEL = 4;
+
     private static final int SILENCE_MILLIS = 5000;
     private static final int MOST_TAKE_OVERS = 10;
     private static final int LONGEST_POLL_MILLIS = 250;
@@ -65,22 +69,48 @@ public final class Copying {
         return cluster.survey(Cluster.BRIEF).layout();
     }
 
-    /** Throws a {@link RefusedException} while the cluster has a node that can't load keys or run errands. */
+    /** Throws a {@link RefusedException} while the cluster has a node that can't run errands. */
     public Layout upgradedLayout() {
-        return layoutOfLevel(FEATURE_LEVEL);
+        return layoutOfLevel(Operation.ERRAND.featureLevel());
     }
 
-    private Layout layoutOfLevel(int level) {
-        Layout layout = layout();
-        if (layout.featureLevel() < level) {
-            throw new RefusedException("this needs feature level " + level + ": finish upgrading the nodes");
+    /** Throws a {@link RefusedException} while the cluster has a node that must not take part in the errand. */
+    public Layout layoutFor(Errand errand) {
+        if (errand.hasRestore() && !errand.getRestore().getOnlyCheck()) {
+            return layoutOfLevel(READING_LEVEL);
         }
-        return layout;
+        // A director of level 2 would take a full backup in place of an incremental one.
+        return errand.getBackup().getSince().isEmpty()
+                ? upgradedLayout()
+                : layoutOfLevel(Operation.CHANGES.featureLevel());
+    }
+
+    /** It waits for a level that is about to rise. */
+    Layout layoutOfLevel(int level) {
+        Layout hint = layout();
+        return hint.featureLevel() >= level
+                ? hint
+                : cluster.patiently(() -> {
+                    Layout layout = newestLayout();
+                    if (layout.featureLevel() >= level) {
+                        return layout;
+                    }
+                    throw FeatureLevel.isSupportedByAll(level, layout)
+                            ? new UnavailableException("the control group has yet to raise the feature level")
+                            : new RefusedException(FeatureLevel.advice(level));
+                });
     }
 
     /** The observers that a backup of that snapshot needs, as a bucket's leader knows them. */
     public List<ObserverDefinition> observersAt(long snapshot) {
-        return driver.await(engine -> Backlogs.observersAt(engine, snapshot));
+        try {
+            return driver.await(engine -> Backlogs.observersAt(engine, snapshot));
+        } catch (RefusedException e) {
+            if (newestLayout().featureLevel() < Operation.DEFINE_OBSERVER.featureLevel()) {
+                return List.of();
+            }
+            throw e;
+        }
     }
 
     /** The caller keeps the timestamp readable. */
@@ -135,11 +165,13 @@ public final class Copying {
 
     /** The addresses of the storage nodes that are up. */
     public static List<String> workers(Layout layout) {
+        return workersOfLevel(layout, 0).map(Member::getAddress).toList();
+    }
+
+    private static Stream<Member> workersOfLevel(Layout layout, int level) {
         return layout.members().stream()
-                .filter(member -> member.getRole() == Member.Role.ANY)
-                .filter(member -> member.getState() == Member.State.UP || member.getState() == Member.State.DRAINING)
-                .map(Member::getAddress)
-                .toList();
+                .filter(member -> member.getRole() == Member.Role.ANY && member.getFeatureLevel() >= level)
+                .filter(member -> member.getState() == Member.State.UP || member.getState() == Member.State.DRAINING);
     }
 
     /** Those of the nodes that answer now, or all if none does. With no control group, the table calls lost nodes up. */
@@ -153,12 +185,21 @@ public final class Copying {
         Errand timed = errand.hasBackup()
                 ? errand.toBuilder().setTimeoutMillis(driver.timeoutMillis()).build()
                 : errand;
-        // A director of an earlier release would take a full backup in place of an incremental one.
-        int level = errand.getBackup().getSince().isEmpty() ? FEATURE_LEVEL : CHAINS_FEATURE_LEVEL;
+        // No director is of an earlier release than one whose files it may find.
+        int level = errand.getResume() ? READING_LEVEL : 0;
         Map<String, String> unfit = new TreeMap<>();
         String silence = "no storage node is up";
         for (int takeOvers = 0; takeOvers < MOST_TAKE_OVERS; takeOvers++) {
-            List<String> nodes = new ArrayList<>(workers(layoutOfLevel(level)));
+            Layout layout = layoutFor(errand);
+            level = workersOfLevel(layout, level)
+                    .mapToInt(Member::getFeatureLevel)
+                    .max()
+                    .orElse(level);
+            List<String> nodes = new ArrayList<>(
+                    workersOfLevel(layout, level).map(Member::getAddress).toList());
+            if (nodes.isEmpty() && takeOvers == 0 && !workers(layout).isEmpty()) {
+                throw new RefusedException(FeatureLevel.advice(level));
+            }
             nodes.removeAll(unfit.keySet());
             if (nodes.isEmpty()) {
                 break;

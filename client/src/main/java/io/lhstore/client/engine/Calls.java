@@ -3,6 +3,8 @@ package io.lhstore.client.engine;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.StoreException;
 import io.lhstore.client.UnavailableException;
+import io.lhstore.protocol.FeatureLevel;
+import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -157,9 +159,10 @@ final class Calls {
         }
         peers.heard(peer);
         router.learn(peer, frame);
-        for (Response response : frame.getResponsesList()) {
-            Call call = pending.get(response.getId());
+        for (Response sent : frame.getResponsesList()) {
+            Call call = pending.get(sent.getId());
             if (call != null) {
+                Response response = believed(sent, call, frame);
                 if (response.getCode() == Response.Code.OK && !call.waitsForOthers()) {
                     peers.lag.answered(response.getId(), call.peer == peer ? call.sentAt : call.firstSentAt);
                 }
@@ -171,6 +174,19 @@ final class Calls {
             }
         }
         tables.heardOf(frame.getTableVersion());
+    }
+
+    /** A node below an operation's level may answer OK though it has not understood it. */
+    private Response believed(Response response, Call call, Frame frame) {
+        int level = Operation.of(call.request).featureLevel();
+        if (response.getCode() != Response.Code.OK || FeatureLevel.of(frame.getSupportedLevel()) >= level) {
+            return response;
+        }
+        // If the cluster has that level, this node is shut out of it, and another will do.
+        return Response.newBuilder()
+                .setCode(router.featureLevel() >= level ? Response.Code.RETRY : Response.Code.UNSUPPORTED)
+                .setDetail(FeatureLevel.advice(level))
+                .build();
     }
 
     private void refuse(Peer peer, Frame frame) {

@@ -7,6 +7,7 @@ import io.lhstore.client.RefusedException;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.StoreException;
 import io.lhstore.protocol.Coordinator;
+import io.lhstore.protocol.FeatureLevel;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.SweepStep;
@@ -68,7 +69,12 @@ public final class EngineCoordinator implements Coordinator {
     @Override
     public void exchange(List<Response> answers) {
         if (!answers.isEmpty()) {
-            engine.receive(NODE, Frame.newBuilder().addAllResponses(answers).build());
+            engine.receive(
+                    NODE,
+                    Frame.newBuilder()
+                            .setSupportedLevel(FeatureLevel.SUPPORTED)
+                            .addAllResponses(answers)
+                            .build());
         }
         engine.flush();
         if (bug != null) {

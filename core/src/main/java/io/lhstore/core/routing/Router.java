@@ -9,12 +9,12 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.txn.Scans;
+import io.lhstore.protocol.FeatureLevel;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
@@ -195,9 +195,11 @@ public final class Router {
         }
         Operation operation = Operation.of(request);
         String problem = source.actsForClient() ? operation.problem(request) : null;
+        // An old node passes on any order that it does not know.
+        boolean unchecked = source.actsForClient() || (source == Source.PEER && request.hasAdmin());
         if (operation.target() == Operation.Target.NODE) {
             call.reply(Code.UNSUPPORTED, "node " + context.self() + " does not support this operation");
-        } else if (source.actsForClient() && operation.featureLevel() > context.layout.featureLevel()) {
+        } else if (unchecked && operation.featureLevel() > context.layout.featureLevel()) {
             call.reply(refusalUntilUpgraded(operation.featureLevel()));
         } else if (problem != null) {
             call.reply(Code.INVALID, problem);
@@ -216,11 +218,9 @@ public final class Router {
 
     /** If no member is in the way, the level is about to rise, or has risen and this node has yet to hear. */
     Response.Builder refusalUntilUpgraded(int level) {
-        boolean soon = context.layout.members().stream()
-                .allMatch(member -> member.getState() == Member.State.REMOVED || member.getFeatureLevel() >= level);
         return Response.newBuilder()
-                .setCode(soon ? Code.RETRY : Code.UNSUPPORTED)
-                .setDetail("this needs feature level " + level + ": finish upgrading the nodes");
+                .setCode(FeatureLevel.isSupportedByAll(level, context.layout) ? Code.RETRY : Code.UNSUPPORTED)
+                .setDetail(FeatureLevel.advice(level));
     }
 
     private void route(RoutedCall call) {

@@ -1,0 +1,68 @@
+package io.lhstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.HoldOrder;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.world.Host;
+import java.util.HexFormat;
+import org.junit.jupiter.api.Test;
+
+/** What the nodes and commands of earlier releases send, and this one does not. */
+class OldReleaseTest extends Script {
+    private static final ByteString MARK =
+            Keys.encode(HexFormat.of().parseHex("ff6c687072696dff0000000000000000"), new byte[0]);
+
+    @Test
+    void anOrderThatAnOldNodePassesOnUnreadWaitsForItsLevel() {
+        featureLevel = 2;
+        start(3, 1);
+        HoldOrder.Builder order = HoldOrder.newBuilder()
+                .setName("h")
+                .setTimestamp(timestamp())
+                .setMillis(600_000)
+                .setDeletionsOnly(true);
+
+        passOn(
+                Groups.CONTROL,
+                Request.newBuilder().setAdmin(AdminRequest.newBuilder().setHold(order)));
+
+        assertThat(cluster.layout.holds()).isEmpty();
+    }
+
+    @Test
+    void theRestoreOfAnOldCommandIsRefusedAtItsFirstWrite() {
+        start(3, 1);
+
+        Response answer = await(ask(leader(0), markAt(timestamp())));
+
+        assertThat(answer.getCode()).isEqualTo(Response.Code.INVALID);
+        assertThat(locks()).isZero();
+    }
+
+    private static Request.Builder markAt(long start) {
+        return Request.newBuilder()
+                .setKey(MARK)
+                .setTimestamp(start)
+                .setPrewrite(Request.Prewrite.newBuilder().setPrimary(MARK).setValue(ByteString.copyFromUtf8("\0{}")));
+    }
+
+    /** As a node does that finds nothing wrong with it. */
+    private void passOn(int group, Request.Builder request) {
+        Host peer = followers(group).getFirst();
+        Frame frame = Frame.newBuilder()
+                .setCluster(cluster.layout.parameters().getCluster())
+                .setFrom(id(peer))
+                .setSupportedLevel(featureLevel)
+                .addRequests(request.setId(1L << 40).setForwards(1))
+                .build();
+        cluster.wires.inject(peer.port(), leader(group).port(), frame);
+        seconds(1);
+    }
+}
