@@ -20,11 +20,16 @@ import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Wires;
 import io.lhstore.simulator.world.World;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No address, invitation or second {@code init} makes a node act as another. Nodes are named by number. */
 class IdentityTest {
@@ -34,6 +39,7 @@ class IdentityTest {
     private final Map<Integer, Host> hosts = new TreeMap<>();
     private final Map<Integer, List<String>> joins = new TreeMap<>();
     private final Map<Long, Code> inits = new TreeMap<>();
+    private final Set<Long> interrupted = new HashSet<>();
 
     @Test
     void aFolderIsRefusedAtAnotherNodesAddress() {
@@ -72,7 +78,15 @@ class IdentityTest {
         startEmpty(5, 4, 5);
         world.run(30 * SECOND);
         assertThat(clusters()).containsExactly(7L, 7L, 7L, 0L, 0L);
+        init(9, 4, 5);
+        world.run(SECOND);
+        assertThat(inits).containsEntry(9L, Code.INVALID);
+
+        IntStream.rangeClosed(1, 3).forEach(node -> hosts.get(node).crash());
+        world.run(10 * SECOND);
         init(8, 4, 5);
+        world.run(3 * SECOND);
+        IntStream.rangeClosed(1, 3).forEach(node -> hosts.get(node).start());
         world.run(30 * SECOND);
         assertThat(clusters()).containsExactly(7L, 7L, 7L, 8L, 8L);
 
@@ -124,11 +138,82 @@ class IdentityTest {
         assertThat(inits).containsEntry(8L, Code.INVALID);
     }
 
+    @ParameterizedTest(name = "{0} s after their start")
+    @ValueSource(ints = {0, 60})
+    void andOnThoseWhoseJoinNamesOnlyEachOther(int seconds) {
+        found(7, 1, 2, 3, 4, 5);
+        IntStream.rangeClosed(1, 3).forEach(node -> startEmpty(node, 1, 2, 3));
+        world.run(seconds * SECOND);
+        init(8, 1, 2, 3);
+        world.run(5 * SECOND);
+        assertThat(inits).containsEntry(8L, Code.INVALID);
+        assertThat(clusters()).containsExactly(0L, 0L, 0L, 7L, 7L);
+        assertThat(hosts.get(1).inspect().getCondition().getAgainstInit()).contains("--join");
+    }
+
+    @ParameterizedTest(name = "the others restart: {0}")
+    @ValueSource(booleans = {false, true})
+    void aFounderThatIsCutOffKeepsItsMembers(boolean restart) {
+        IntStream.rangeClosed(1, 5).forEach(node -> startEmpty(node));
+        init(8, 1, 2, 3, 4, 5);
+        assertThat(world.runUntil(() -> hosts.get(1).inspect().getCluster() == 8, 5 * SECOND))
+                .isTrue();
+        Wires.Cut cut = wires.cut(ports(1, 2), ports(3, 4, 5), false);
+        if (restart) {
+            IntStream.rangeClosed(3, 5).forEach(node -> hosts.get(node).crash());
+            IntStream.rangeClosed(3, 5).forEach(node -> hosts.get(node).start());
+        }
+        world.run(20 * SECOND);
+        init(7, 3, 4, 5);
+        world.run(10 * SECOND);
+        cut.repair();
+        world.run(10 * SECOND);
+        assertThat(inits).isEqualTo(Map.of(8L, Code.OK, 7L, Code.INVALID));
+        assertThat(clusters()).containsOnly(8L);
+    }
+
+    @ParameterizedTest(name = "the founder restarts: {0}")
+    @ValueSource(booleans = {false, true})
+    void anInitThatEndsJustBeforeTheFoundingFreesItsNodes(boolean restart) {
+        IntStream.rangeClosed(1, 3).forEach(node -> startEmpty(node));
+        wires.tap((from, to, frame) -> {
+            if (frame.getPeerList().stream()
+                    .anyMatch(peer -> peer.getPledgeRequest().getBinding())) {
+                interrupted.add(7L);
+            }
+            return frame;
+        });
+        init(7, 1, 2, 3);
+        assertThat(world.runUntil(() -> !interrupted.isEmpty(), 5 * SECOND)).isTrue();
+        world.run(20 * MILLI);
+        if (restart) {
+            hosts.get(1).crash();
+            hosts.get(1).start();
+        }
+        world.run(5 * SECOND);
+        init(8, 2, 3);
+        world.run(5 * SECOND);
+        assertThat(clusters()).containsExactly(0L, 8L, 8L);
+    }
+
+    @Test
+    void initsAtOnceAtOneNodeMakeOneCluster() {
+        IntStream.rangeClosed(1, 3).forEach(node -> startEmpty(node));
+        LongStream.of(9, 7, 8).forEach(cluster -> init(cluster, 1, 2, 3));
+        world.run(10 * SECOND);
+        assertThat(inits.values()).containsExactlyInAnyOrder(Code.OK, Code.INVALID, Code.INVALID);
+        assertThat(Set.copyOf(clusters())).hasSize(1).doesNotContain(0L);
+    }
+
     @Test
     void aNodeThatStopsAfterItsPledgeIsCalledInLater() {
         IntStream.rangeClosed(1, 3).forEach(node -> startEmpty(node));
+        Set<Integer> stopped = new HashSet<>();
         wires.tap((from, to, frame) -> {
-            if (from.equals(hosts.get(3).port()) && frame.getPeerList().stream().anyMatch(peer -> peer.hasPledge())) {
+            if (from.equals(hosts.get(3).port())
+                    && frame.getPeerList().stream()
+                            .anyMatch(peer -> peer.getPledge().getBinding())
+                    && stopped.add(3)) {
                 world.after(1, hosts.get(3)::crash);
             }
             return frame;
@@ -199,6 +284,10 @@ class IdentityTest {
         assertThat(clusters()).containsOnly(7L);
     }
 
+    private List<Wires.Port> ports(int... nodes) {
+        return IntStream.of(nodes).mapToObj(node -> hosts.get(node).port()).toList();
+    }
+
     private void found(long cluster, int... nodes) {
         IntStream.of(nodes).forEach(node -> startEmpty(node, nodes));
         init(cluster, nodes);
@@ -225,6 +314,9 @@ class IdentityTest {
 
     /** Asks the first of the nodes until it has decided. */
     private void init(long cluster, int... nodes) {
+        if (interrupted.contains(cluster)) {
+            return;
+        }
         AdminRequest.Init.Builder init = AdminRequest.Init.newBuilder()
                 .setParameters(Parameters.newBuilder()
                         .setCluster(cluster)

@@ -280,10 +280,17 @@ class ShelfFaultsTest extends Script {
 
     private List<ByteString> listed(ByteString first, long last, long snapshot) {
         List<ByteString> notices = new ArrayList<>();
+        List<ByteString> previous = List.of();
         for (ByteString from = first; ; ) {
             ByteString asked = from;
             BucketBacklog page = await(on(someone, () -> Backlogs.page(someone.engine, asked, snapshot)));
-            notices.addAll(page.getNoticesList());
+            // As in a backup: two pages in a row may both have the notices of the position at which they meet.
+            for (ByteString notice : page.getNoticesList()) {
+                if (!previous.contains(notice) || Keys.position(notice) != Keys.position(from)) {
+                    notices.add(notice);
+                }
+            }
+            previous = page.getNoticesList();
             ByteString ledger = Notices.ledger(Keys.position(from));
             send(Request.newBuilder()
                             .setKey(ledger)

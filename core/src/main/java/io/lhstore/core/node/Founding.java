@@ -8,111 +8,118 @@ import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Pledge;
 import io.lhstore.protocol.wire.Table;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
 
 /**
- * Both sides of {@code init}. A cluster is founded only once every listed node has pledged its folder to it, and a
- * folder is pledged to one at a time. Of rivals, the one with the lowest cluster id holds out, and the others give up.
+ * The first node's side of {@code init}. It collects a {@linkplain Pledging pledge} from every listed node, then has
+ * them all bind themselves, and only then founds the cluster. It releases the nodes of a round that is over, and never
+ * goes back to that round.
  */
 final class Founding {
-    /** A pledge that is not asked for again in this time may go to another. The founder counts on half of it. */
-    private static final int PLEDGE_MILLIS = 3000;
-
-    private final String address;
     private final Context context;
-    private final Ownership ownership;
-    private final Seeds seeds;
+    private final BiConsumer<String, PeerMessage.Builder> sender;
     private final Period asking;
-    private long pledgedAt;
 
-    /** The cluster that this node is trying to found. */
-    private long attempt;
+    /** Of the last round, if there was one. */
+    private final Pledge.Builder request;
 
-    private final Map<String, Long> pledges = new HashMap<>();
+    private List<String> members = List.of();
+    private final Map<String, Long> pledgedAt = new HashMap<>();
+    private final Set<String> bound = new HashSet<>();
     private String defeat = "";
+    private long calledAt;
 
-    Founding(String address, Context context, Ownership ownership, Seeds seeds) {
-        this.address = address;
+    Founding(String address, Context context, BiConsumer<String, PeerMessage.Builder> sender) {
         this.context = context;
-        this.ownership = ownership;
-        this.seeds = seeds;
+        this.sender = sender;
+        request = Pledge.newBuilder().setFrom(address);
         asking = context.every(Setting.REPORT_MILLIS);
     }
 
     /**
      * Asks for pledges, as long as {@code init} keeps calling.
      *
-     * @return the addresses that have not pledged yet
+     * @return who has yet to agree
      * @throws IllegalArgumentException if one of them never will
      */
     List<String> canvass(Table first) {
-        if (attempt != first.getParameters().getCluster()) {
-            attempt = first.getParameters().getCluster();
-            pledges.clear();
-            defeat = "";
-            asking.makeDue();
-        }
-        if (!defeat.isEmpty()) {
+        boolean same = request.getCluster() == first.getParameters().getCluster();
+        if (same && !defeat.isEmpty()) {
             throw new IllegalArgumentException(defeat);
         }
-        List<String> members =
-                first.getMembersList().stream().map(Member::getAddress).toList();
-        List<String> missing = members.stream()
-                .filter(member ->
-                        !pledges.containsKey(member) || context.now() - pledges.get(member) > PLEDGE_MILLIS / 2)
+        if (!isUnderWay()) {
+            begin(first);
+        } else if (!same) {
+            return List.of("the nodes of another init, which came first");
+        }
+        calledAt = context.now();
+        if (asking.isDue()) {
+            ask();
+        }
+        return missing();
+    }
+
+    private boolean isUnderWay() {
+        return !members.isEmpty() && defeat.isEmpty() && context.now() - calledAt < Pledging.LAPSE_MILLIS;
+    }
+
+    private void begin(Table first) {
+        request.setCluster(first.getParameters().getCluster())
+                .setRound(context.random.nextLong())
+                .clearBinding();
+        members = first.getMembersList().stream().map(Member::getAddress).toList();
+        pledgedAt.clear();
+        bound.clear();
+        defeat = "";
+        asking.makeDue();
+    }
+
+    private List<String> missing() {
+        return members.stream()
+                .filter(member -> request.getBinding() ? !bound.contains(member) : !hasFreshPledge(member))
                 .toList();
-        if (!missing.isEmpty() && asking.isDue()) {
-            Pledge.Builder request = Pledge.newBuilder().setCluster(attempt).setFrom(address);
-            members.forEach(member -> send(member, PeerMessage.newBuilder().setPledgeRequest(request)));
-        }
-        return missing;
     }
 
-    /** Whether a founder may still be counting on this node for a cluster other than that one. */
-    boolean isPledgedAgainst(long cluster) {
-        long pledged = ownership.owner().getCluster();
-        return pledged != 0 && pledged != cluster && context.now() - pledgedAt < PLEDGE_MILLIS;
+    private boolean hasFreshPledge(String member) {
+        Long at = pledgedAt.get(member);
+        return at != null && context.now() - at <= Pledging.LAPSE_MILLIS / 2;
     }
 
-    void onRequest(Pledge request) {
-        Pledge.Builder answer = request.toBuilder().setFrom(address);
-        if (context.self() != 0) {
-            answer.setRefusal(address + " already belongs to a cluster");
-        } else if (seeds.cluster() != 0) {
-            answer.setRefusal("the --join of " + address + " leads to a cluster that exists already");
-        } else if (!isPledgedAgainst(request.getCluster())) {
-            pledgedAt = context.now();
-            if (ownership.owner().getCluster() != request.getCluster()) {
-                ownership.record(request.getCluster(), 0);
-            }
-        } else if (ownership.owner().getCluster() < request.getCluster()) {
-            answer.setRefusal("another init is making " + address + " part of a cluster");
-        } else {
-            return;
-        }
-        context.log.afterSync(
-                () -> send(request.getFrom(), PeerMessage.newBuilder().setPledge(answer)));
+    private void ask() {
+        members.stream()
+                .filter(member -> !bound.contains(member))
+                .forEach(
+                        member -> sender.accept(member, PeerMessage.newBuilder().setPledgeRequest(request)));
     }
 
     void onAnswer(Pledge answer) {
-        if (answer.getCluster() != attempt) {
+        if (context.self() != 0 && context.layout.parameters().getCluster() == answer.getCluster()) {
             return;
         }
-        if (answer.getRefusal().isEmpty()) {
-            pledges.put(answer.getFrom(), context.now());
-        } else {
+        if (!isUnderWay() || answer.getRound() != request.getRound()) {
+            release(answer);
+        } else if (!answer.getRefusal().isEmpty()) {
             defeat = answer.getRefusal();
+        } else if (answer.getBinding()) {
+            bound.add(answer.getFrom());
+        } else if (!request.getBinding()) {
+            pledgedAt.put(answer.getFrom(), context.now());
+            if (missing().isEmpty()) {
+                request.setBinding(true);
+                ask();
+            }
         }
     }
 
-    private void send(String to, PeerMessage.Builder message) {
-        if (!to.equals(address)) {
-            context.outbox.send(to, message.build());
-        } else if (message.hasPledge()) {
-            onAnswer(message.getPledge());
-        } else {
-            onRequest(message.getPledgeRequest());
+    private void release(Pledge answer) {
+        if (answer.getBinding() && answer.getRefusal().isEmpty()) {
+            Pledge.Builder release =
+                    answer.toBuilder().setFrom(request.getFrom()).clearBinding().setReleased(true);
+            sender.accept(answer.getFrom(), PeerMessage.newBuilder().setPledgeRequest(release));
         }
     }
 }

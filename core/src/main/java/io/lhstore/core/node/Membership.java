@@ -39,6 +39,7 @@ final class Membership {
     private final Member started;
     private final Seeds seeds;
     private final Founding founding;
+    private final Pledging pledging;
     private final Context context;
     private final Replicas replicas;
     private final Period asking;
@@ -48,6 +49,9 @@ final class Membership {
 
     private boolean warnedOfInvitation;
 
+    /** A founder that stopped now would forget its cluster and release the members, so none is welcomed yet. */
+    private boolean foundingUnsynced;
+
     /** After {@code init}, the other members are told this many more times. */
     private int announcements;
 
@@ -55,7 +59,8 @@ final class Membership {
         this.started = started;
         this.seeds = new Seeds(seeds, started.getAddress(), context);
         ownership = new Ownership(started.getAddress(), context);
-        founding = new Founding(started.getAddress(), context, ownership, this.seeds);
+        founding = new Founding(started.getAddress(), context, this::sendPledge);
+        pledging = new Pledging(started.getAddress(), context, ownership, this.seeds, this::sendPledge);
         tables = new TableExchange(context);
         this.context = context;
         this.replicas = replicas;
@@ -107,6 +112,7 @@ final class Membership {
         }
         if (!isMember()) {
             seeds.survey(self());
+            pledging.tick();
         }
         if (isMember() ? !welcomed : mayJoin(seeds.cluster())) {
             seeds.askOne(self(), tables.wantedPage());
@@ -146,15 +152,39 @@ final class Membership {
         welcomed |= isMember() && frame.getCluster() == context.generation();
         if (message.hasWelcome()) {
             onWelcome(frame, message.getWelcome());
-        } else if (message.hasPledgeRequest()) {
-            founding.onRequest(message.getPledgeRequest());
-        } else if (message.hasPledge()) {
-            founding.onAnswer(message.getPledge());
+        } else if (message.hasPledgeRequest() || message.hasPledge()) {
+            receivePledge(message);
         } else if (message.hasJoin() && isMember()) {
             answerJoin(message.getJoin(), message.getTablePage(), admit);
         } else if (message.hasJoin() && frame.getCluster() != 0 && !Seeds.isGreeting(message.getJoin())) {
             onInvitation(frame.hasLineage() ? frame.getLineage().getCluster() : frame.getCluster(), message.getJoin());
         }
+    }
+
+    private void receivePledge(PeerMessage message) {
+        if (message.hasPledge()) {
+            founding.onAnswer(message.getPledge());
+        } else {
+            pledging.onRequest(message.getPledgeRequest());
+        }
+    }
+
+    private void sendPledge(String address, PeerMessage.Builder message) {
+        if (address.equals(started.getAddress())) {
+            receivePledge(message.build());
+        } else {
+            context.outbox.send(address, message.build());
+        }
+    }
+
+    /** Any frame that reaches a node in no cluster. */
+    void notice(Frame frame) {
+        pledging.notice(frame);
+    }
+
+    /** Why {@code init} can't have a node that is in no cluster, for people. Empty if it can. */
+    String objection() {
+        return isMember() ? "" : pledging.objection();
     }
 
     /**
@@ -177,8 +207,12 @@ final class Membership {
         List<String> missing = founding.canvass(table);
         if (missing.isEmpty()) {
             enter(table, listed);
-            announcements = 25;
-            asking.makeDue();
+            foundingUnsynced = true;
+            context.log.afterSync(() -> {
+                foundingUnsynced = false;
+                announcements = 25;
+                asking.makeDue();
+            });
         }
         return missing;
     }
@@ -191,7 +225,7 @@ final class Membership {
     private boolean mayJoin(long cluster) {
         return cluster != 0
                 && (cluster == ownership.owner().getCluster()
-                        || (cluster == seeds.cluster() && !founding.isPledgedAgainst(cluster)));
+                        || (cluster == seeds.cluster() && !pledging.isPledgedAgainst(cluster)));
     }
 
     private void onInvitation(long cluster, Member inviter) {
@@ -322,7 +356,7 @@ final class Membership {
 
     /** Returns whether there was room for it. */
     private boolean welcome(String address, long since, int page) {
-        Table table = tables.offer(address, context.layout, since, page);
+        Table table = foundingUnsynced ? null : tables.offer(address, context.layout, since, page);
         if (table != null) {
             send(address, table);
         }

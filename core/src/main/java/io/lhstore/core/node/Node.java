@@ -116,7 +116,9 @@ public final class Node {
         }
         boolean ours = membership.isMember() && frame.getCluster() == context.generation();
         int from = frame.getFrom();
-        if (ours && membership.turnsAway(frame)) {
+        if (!membership.isMember()) {
+            membership.notice(frame);
+        } else if (ours && membership.turnsAway(frame)) {
             return;
         }
         if ((ours && from != 0 && from != context.self()) ? !starts.admits(connection, frame) : starts.isOvertaken()) {
@@ -216,6 +218,7 @@ public final class Node {
                 .setSafePoint(context.safePoint())
                 .putAllCounters(context.counters.byName());
         info.getConditionBuilder()
+                .setAgainstInit(membership.objection())
                 .addAllObservers(dispatcher.loads())
                 .addAllWarnings(context.surroundings.warnings())
                 .addAllWarnings(succession.warnings());
@@ -292,7 +295,11 @@ public final class Node {
     private Response.@Nullable Builder answerForThisNode(Request request) {
         Operation operation = Operation.of(request);
         if (!membership.isMember() && operation != Operation.INSPECT && operation != Operation.INIT) {
-            return refusal(Code.NOT_INITIALIZED, "the node is in no cluster yet: run `lhstore init`, or check --join");
+            String objection = membership.objection();
+            return refusal(
+                    Code.NOT_INITIALIZED,
+                    "the node is in no cluster yet: "
+                            + (objection.isEmpty() ? "run `lhstore init`, or check --join" : objection));
         }
         // The dispatcher and the coordinator check their own, after the feature level.
         boolean servedHere =

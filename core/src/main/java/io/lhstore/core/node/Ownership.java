@@ -55,10 +55,15 @@ final class Ownership {
         }
     }
 
-    /** @param node 0 while the folder is only pledged to the cluster */
+    void record(Owner.Builder changed) {
+        if (!owner.equals(changed.build())) {
+            owner = changed.build();
+            context.log.append(LogRecord.newBuilder().setOwner(owner).build());
+        }
+    }
+
     void record(long cluster, int node) {
-        owner = Owner.newBuilder().setCluster(cluster).setNode(node).build();
-        context.log.append(LogRecord.newBuilder().setOwner(owner).build());
+        record(Owner.newBuilder().setCluster(cluster).setNode(node));
     }
 
     /** This node's id in the folder's first table. Only a folder that names no owner goes by the address. */
