@@ -23,7 +23,7 @@ scripts showed what that costs, and each was run against that release before the
 Folders of 0.1.0 name no owner, and an upgrade is just when folders get moved about. Trusting the address once would have
 kept the fault for that start. But a folder holds only groups that name its node, so the member that most of its replicas
 name is the owner. Six swapped folders of 0.1.0 each named the right node. Where every node holds every group, this can't
-tell. Nothing is deleted then either, and a swap is no worse than an old disk.
+tell, but [the votes in the log](bugs/swapped-old-folders-start.md) mostly can. Nothing is deleted then either.
 
 ## Joining
 
@@ -44,8 +44,8 @@ that leads to two clusters, before either has been given a phantom member. It co
 | The client reserves the nodes in order | 600 round trips in a row, and again not for old clients. |
 | The first node collects pledges, and answers "try again" meanwhile | Chosen. Old clients retry by themselves. |
 
-A pledge may go to a rival after 3 s without renewal. That is a clock, but the worst that it can do is a cluster that lacks
-a member. The pledge is durable for a second reason: it is the only proof that a folder is its node's first, which the rule
+A pledge may go to a rival after 3 s without renewal. That could leave a cluster without its members, so
+[a second, binding step](bugs/rival-inits-found-two-clusters.md) came later. The pledge is durable for a second reason: it is the only proof that a folder is its node's first, which the rule
 for emptied disks needs.
 
 I had guessed that invitations would call in a node that died between its pledge and its welcome. A scripted test showed
