@@ -50,7 +50,8 @@ final class SweepOptions {
     }
 
     Sweep.Task narrow(Sweep.Task task) {
-        Sweep.Task narrowed = task.rowPrefix(rowPrefix).columnPrefix(columnPrefix);
+        Sweep.Task ofRows = rowPrefix.isEmpty() ? task : task.rowPrefix(rowPrefix);
+        Sweep.Task narrowed = columnPrefix.isEmpty() ? ofRows : ofRows.columnPrefix(columnPrefix);
         return dryRun ? narrowed.dryRun() : narrowed;
     }
 

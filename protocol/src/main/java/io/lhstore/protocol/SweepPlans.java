@@ -2,6 +2,7 @@ package io.lhstore.protocol;
 
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJobOrBuilder;
+import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,11 @@ public final class SweepPlans {
     public static boolean areRivals(SweepTask one, SweepTask other) {
         return one.equals(other)
                 || (isRule(one) && isRule(other) && one.getName().equals(other.getName()));
+    }
+
+    /** Whether a sweep that runs does that task, and is not stopping. */
+    public static boolean goesOnWith(SweepPlan running, SweepTask task) {
+        return running.getTask().equals(task) && running.getStage() != SweepPlan.Stage.STOPPING;
     }
 
     /** What is wrong with the task, or null. */

@@ -7,15 +7,18 @@ import io.lhstore.client.RefusedException;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Options;
+import io.lhstore.client.engine.Orders;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.HoldOrder;
+import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.FrameText;
 import io.lhstore.simulator.world.Violation;
 import io.lhstore.simulator.world.World;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +53,9 @@ final class Mirror {
 
     /** Of the hold that keeps the deletions from {@code since} or earlier, or 0. */
     private long held;
+
+    /** Which of its two names that hold has. */
+    private int turn;
 
     /** Kept open beside a recovery, as the manual asks. */
     private @Nullable Recorded earlier;
@@ -165,33 +171,57 @@ final class Mirror {
         since = timestamp;
     }
 
-    /** Each has a name of its own, since an order may come again late. One that is left over does no harm. */
+    /** Two names take turns, so a late copy of a release would end the hold that the copy relies on. */
     private CompletableFuture<?> moveHold() {
         long timestamp = since;
-        long before = held;
+        String next = "mirror-" + client.name() + "-" + (1 - turn);
+        String last = "mirror-" + client.name() + "-" + turn;
         HoldOrder.Builder order = HoldOrder.newBuilder()
-                .setName("mirror-" + timestamp)
+                .setName(next)
                 .setTimestamp(timestamp)
                 .setDeletionsOnly(true)
                 .setMillis(TimeUnit.DAYS.toMillis(300));
-        return order(order)
+        // An earlier try may have left a hold of that name.
+        return order(HoldOrder.newBuilder().setName(next))
+                .thenCompose(_ -> order(order))
                 .thenCompose(_ -> {
                     held = timestamp;
-                    return order(HoldOrder.newBuilder().setName("mirror-" + before));
+                    turn = 1 - turn;
+                    return order(HoldOrder.newBuilder().setName(last));
                 })
+                .thenAccept(released -> Violation.unless(
+                        upheaval == Upheaval.RECOVERY
+                                || ownHolds(released.response()).equals(List.of(timestamp)),
+                        () -> "the last orders leave only a hold at " + timestamp + ", not "
+                                + ownHolds(released.response())))
                 // Clean-up may have passed it already.
                 .exceptionallyCompose(failure -> Engine.cause(failure) instanceof RefusedException
                         ? CompletableFuture.completedFuture(null)
                         : CompletableFuture.failedFuture(failure));
     }
 
-    private CompletableFuture<Response> order(HoldOrder.Builder order) {
-        return call(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setHold(order)));
+    private List<Long> ownHolds(Response answer) {
+        return answer.getHoldsList().stream()
+                .filter(hold -> hold.getName().startsWith("mirror-" + client.name() + "-"))
+                .map(NamedHold::getTimestamp)
+                .toList();
+    }
+
+    private CompletableFuture<Orders.Answer> order(HoldOrder.Builder order) {
+        Orders orders = new Orders(client.engine, timeoutMillis());
+        // Until orders have stamps, no name may be used twice.
+        return orders.header()
+                .thenCompose(table -> table.getVersion() == 0
+                        ? CompletableFuture.failedFuture(new RefusedException("the cluster is not upgraded"))
+                        : orders.give(AdminRequest.newBuilder().setHold(order).build(), dice));
     }
 
     private CompletableFuture<Response> call(Request.Builder request) {
+        return client.engine.call(null, request.build(), timeoutMillis());
+    }
+
+    private long timeoutMillis() {
         // A restore keeps its buckets closed for as long as its carrier sleeps, and the other clients wait this long.
-        long millis = upheaval == Upheaval.RESTORE ? Options.DEFAULT.timeoutMillis() : TimeUnit.SECONDS.toMillis(10);
-        return client.engine.call(null, request.build(), millis);
+        return upheaval == Upheaval.RESTORE ? Options.DEFAULT.timeoutMillis() : TimeUnit.SECONDS.toMillis(10);
     }
 }

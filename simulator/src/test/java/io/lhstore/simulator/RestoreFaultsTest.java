@@ -18,6 +18,7 @@ import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
+import io.lhstore.protocol.wire.HoldOrder;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.JobProgress;
 import io.lhstore.protocol.wire.KeyGap;
@@ -72,6 +73,22 @@ class RestoreFaultsTest extends Script {
         assertThat(value(b, during)).isEqualTo("loaded");
         assertThat(send(getAt(b, before)).getCode()).isEqualTo(Code.TOO_OLD);
         assertThat(send(prewrite("new/", before, "new/", "late")).getCode()).isEqualTo(Code.TOO_OLD);
+    }
+
+    @Test
+    void aTimestampFromBeforeARestoreCannotBeHeld() {
+        start(3, 2);
+        HoldOrder.Builder hold =
+                HoldOrder.newBuilder().setName("h").setTimestamp(timestamp()).setMillis(1000);
+        finish(loading());
+        Response refusal = await(ask(
+                leader(Groups.CONTROL),
+                Request.newBuilder().setAdmin(AdminRequest.newBuilder().setHold(hold))));
+        assertThat(refusal.getDetail()).contains("too old to hold");
+        hold.setTimestamp(timestamp());
+        assertThat(send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setHold(hold)))
+                        .getHoldsList())
+                .hasSize(1);
     }
 
     @Test

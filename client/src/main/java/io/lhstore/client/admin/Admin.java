@@ -16,6 +16,7 @@ import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.Start;
 import io.lhstore.protocol.wire.Table;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -40,6 +41,7 @@ public final class Admin {
     public static final Duration DEFAULT_OBSERVER_LAG = Duration.ofMinutes(2);
 
     private static final int SECOND_LOOK_MILLIS = 100;
+    private static final int SPREAD_MILLIS = 1000;
 
     private final Driver driver;
     private final Cluster cluster;
@@ -296,7 +298,7 @@ public final class Admin {
     }
 
     private List<Integer> nodes(Predicate<Member> wanted, String where) {
-        List<Integer> ids = Survey.members(cluster.layout()).stream()
+        List<Integer> ids = Survey.members(cluster.survey(Cluster.BRIEF).layout()).stream()
                 .filter(wanted)
                 .map(Member::getId)
                 .toList();
@@ -307,7 +309,7 @@ public final class Admin {
     }
 
     public Configuration configuration() {
-        return Configuration.of(cluster.layout().parameters());
+        return Configuration.of(cluster.confirmedLayout().parameters());
     }
 
     /** Changes those that are not null, and returns once the cluster has recorded them. */
@@ -319,10 +321,11 @@ public final class Admin {
         if (bucketBytes != null) {
             change.setBucketBytes(bucketBytes);
         }
-        return Configuration.of(configure(
+        configure(
                 change,
                 now -> (retention == null || now.getRetentionMillis() == retention.toMillis())
-                        && (bucketBytes == null || now.getBucketBytes() == bucketBytes)));
+                        && (bucketBytes == null || now.getBucketBytes() == bucketBytes));
+        return configuration();
     }
 
     /** Puts off repair and balancing for this long from now. Zero ends that. Drains and removals go on. */
@@ -332,14 +335,35 @@ public final class Admin {
                 now -> now.getMaintenanceMillis() == time.toMillis());
     }
 
-    private Parameters configure(AdminRequest.Configure.Builder change, Predicate<Parameters> recorded) {
-        return cluster.patiently(() -> {
-            order(null, AdminRequest.newBuilder().setConfigure(change));
-            Parameters parameters = cluster.layout().parameters();
-            if (!recorded.test(parameters)) {
-                throw new UnavailableException("the control group has not yet recorded the change");
+    private void configure(AdminRequest.Configure.Builder change, Predicate<Parameters> recorded) {
+        record(AdminRequest.newBuilder().setConfigure(change), layout -> recorded.test(layout.parameters()));
+    }
+
+    /** Returns once the order is durable. Until the cluster has feature level 4, only the table shows that. */
+    private void record(AdminRequest.Builder order, Predicate<Layout> recorded) {
+        if (!cluster.order(order).stamped()) {
+            cluster.patiently(() -> {
+                if (!recorded.test(cluster.confirmedLayout())
+                        && !cluster.order(order).stamped()) {
+                    throw new UnavailableException("the control group has not yet recorded the change");
+                }
+                return order;
+            });
+        }
+        awaitSpread(cluster.confirmedLayout().version());
+    }
+
+    /** {@link #status} asks the nodes, whose tables follow the control group's a moment later. */
+    private void awaitSpread(long version) {
+        long began = System.nanoTime();
+        cluster.patiently(() -> {
+            // The first node to answer may be cut off, but to ask all is to wait for any that is silent.
+            boolean askAll = Duration.ofNanos(System.nanoTime() - began).toMillis() >= SPREAD_MILLIS;
+            Layout layout = askAll ? cluster.survey(Cluster.BRIEF).layout() : cluster.layout();
+            if (layout.version() < version) {
+                throw new UnavailableException("the change is recorded, but no node shows it yet");
             }
-            return parameters;
+            return layout;
         });
     }
 
@@ -372,9 +396,11 @@ public final class Admin {
         beginRemoval(id);
         try {
             return cluster.patiently(() -> {
-                if (member(cluster.layout(), id).getState() != Member.State.REMOVED) {
+                Layout layout = cluster.confirmedLayout();
+                if (member(layout, id).getState() != Member.State.REMOVED) {
                     throw new UnavailableException("node " + id + " still holds replicas");
                 }
+                awaitSpread(layout.version());
                 return true;
             });
         } catch (UnavailableException e) {
@@ -412,19 +438,23 @@ public final class Admin {
     }
 
     private void change(int id, Predicate<Member> recorded, AdminRequest.Builder request) {
-        cluster.patiently(() -> {
-            Member member = member(cluster.layout(), id);
-            if (recorded.test(member)) {
-                return member;
-            }
+        Member member = member(cluster.confirmedLayout(), id);
+        long began = System.nanoTime();
+        while (true) {
             try {
-                order(null, request);
+                record(request, layout -> recorded.test(member(layout, id)));
+                return;
             } catch (RefusedException e) {
                 // A node that has just stopped counts as alive for a few seconds more.
-                throw isNewlySilent(member) ? new UnavailableException(String.valueOf(e.getMessage())) : e;
+                if (!isNewlySilent(member)) {
+                    throw e;
+                } else if (Duration.ofNanos(System.nanoTime() - began).toMillis() >= cluster.timeoutMillis()) {
+                    throw new UnavailableException(String.valueOf(e.getMessage()));
+                }
             }
-            throw new UnavailableException("the control group has not yet recorded the change to node " + id);
-        });
+            Cluster.pause(SECOND_LOOK_MILLIS);
+            member = member(cluster.confirmedLayout(), id);
+        }
     }
 
     private boolean isNewlySilent(Member member) {
@@ -436,9 +466,22 @@ public final class Admin {
 
     /** Declares that the node's disk is current. If it is in fact an old copy, commits may be lost. Needs no quorum. */
     public void trust(int id) {
+        NodeInfo info = cluster.patiently(() -> {
+            Survey survey = cluster.survey(Cluster.BRIEF);
+            Member member = member(survey.layout(), id);
+            if (member.getState() == Member.State.REMOVED) {
+                throw new RefusedException("node " + id + " has been removed");
+            }
+            NodeInfo found = survey.info(id);
+            if (found == null) {
+                throw new UnavailableException("node " + id + " does not answer at " + member.getAddress());
+            }
+            return found;
+        });
+        Start.Builder process = Start.newBuilder().setNode(id).setNumber(info.getStart());
         order(
-                member(cluster.layout(), id).getAddress(),
-                AdminRequest.newBuilder().setTrust(true));
+                info.getMember().getAddress(),
+                AdminRequest.newBuilder().setTrust(true).setAddressee(process));
     }
 
     /** Afterwards, every new timestamp is above this one. */

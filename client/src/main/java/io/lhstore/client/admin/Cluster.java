@@ -3,14 +3,17 @@ package io.lhstore.client.admin;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.driver.Driver;
 import io.lhstore.client.engine.Engine;
+import io.lhstore.client.engine.Orders;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.TablePages;
+import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Table;
+import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,7 +27,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Questions to particular nodes. Only {@link #confirmedLayout} needs a quorum. */
+/** Questions to particular nodes. Only {@link #confirmedLayout} and {@link #order} need a quorum. */
 final class Cluster {
     static final Request.Inspect BRIEF = Request.Inspect.getDefaultInstance();
     static final Request.Inspect FULL =
@@ -76,6 +79,11 @@ final class Cluster {
                     }
                     return response;
                 });
+    }
+
+    /** See {@link Orders#give}. */
+    Orders.Answer order(AdminRequest.Builder order) {
+        return driver.await(engine -> new Orders(engine, timeoutMillis()).give(order.build(), new SecureRandom()));
     }
 
     Answers inspect(List<String> addresses, Request.Inspect inspect) {

@@ -7,6 +7,7 @@ import io.lhstore.client.driver.Driver;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.HoldOrder;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -23,6 +24,8 @@ public final class Holds {
             this(name, timestamp, until, false);
         }
     }
+
+    private static final String NAME = "[!-~]{1,100}";
 
     private final Driver driver;
     private final Cluster cluster;
@@ -74,7 +77,8 @@ public final class Holds {
     /** Returns false if there was no such hold. */
     public boolean release(String name) {
         boolean held = list().stream().anyMatch(hold -> hold.name().equals(name));
-        if (held) {
+        // Even if there is none: a creation whose outcome is unknown may still be on its way.
+        if (name.matches(NAME)) {
             order(HoldOrder.newBuilder().setName(name));
         }
         return held;
@@ -95,7 +99,7 @@ public final class Holds {
                         .setDeletionsOnly(deletionsOnly)
                         .setMillis(duration.toMillis()))
                 .stream()
-                .filter(hold -> hold.name().equals(name))
+                .filter(hold -> hold.name().equals(name) && (timestamp == 0 || hold.timestamp() == timestamp))
                 .findFirst()
                 .orElseThrow(() -> new RefusedException("the hold " + name + " has ended already"));
     }
@@ -105,9 +109,11 @@ public final class Holds {
         if (driver.await(engine -> CompletableFuture.completedFuture(engine.featureLevel())) < 2) {
             new Copying(driver, cluster).upgradedLayout();
         }
-        Request.Builder request =
-                Request.newBuilder().setAdmin(AdminRequest.newBuilder().setHold(order));
-        return Driver.join(cluster.ask(null, request)).getHoldsList().stream()
+        AdminRequest.Builder request = AdminRequest.newBuilder().setHold(order);
+        Response answer = order.getName().isEmpty()
+                ? Driver.join(cluster.ask(null, Request.newBuilder().setAdmin(request)))
+                : cluster.order(request).response();
+        return answer.getHoldsList().stream()
                 .map(hold -> new Hold(
                         hold.getName(),
                         hold.getTimestamp(),

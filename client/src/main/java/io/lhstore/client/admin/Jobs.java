@@ -31,7 +31,7 @@ final class Jobs {
     }
 
     ClusterJob order(ClusterJob job, JobOrder.Builder order) {
-        return order(order.setRound(job.getRound())).stream()
+        return order(order.setId(job.getId()).setRound(job.getRound())).stream()
                 .filter(now -> now.getId() == job.getId())
                 .findFirst()
                 .orElseThrow(
@@ -39,8 +39,11 @@ final class Jobs {
     }
 
     List<ClusterJob> order(JobOrder.Builder order) {
-        Request.Builder request =
-                Request.newBuilder().setAdmin(AdminRequest.newBuilder().setJob(order));
-        return Driver.join(cluster.ask(null, request)).getJobsList();
+        AdminRequest.Builder request = AdminRequest.newBuilder().setJob(order);
+        // The others name the round of the job that they are meant for.
+        return order.hasSubmit() || order.hasDropRule()
+                ? cluster.order(request).response().getJobsList()
+                : Driver.join(cluster.ask(null, Request.newBuilder().setAdmin(request)))
+                        .getJobsList();
     }
 }

@@ -30,7 +30,7 @@ public record Sweep(long id, String task, State state, long timestamp, int perce
         FAILED
     }
 
-    /** What a sweep is to do. One of its two prefixes must not be empty. */
+    /** What a sweep is to do. It needs one of the two prefixes, and an empty one is refused. */
     public static final class Task {
         final SweepTask wire;
 
@@ -62,7 +62,7 @@ public record Sweep(long id, String task, State state, long timestamp, int perce
         }
 
         public Task rowPrefix(byte[] prefix) {
-            return new Task(wire.toBuilder().setRowPrefix(ByteString.copyFrom(prefix)));
+            return new Task(wire.toBuilder().setRowPrefix(checked(prefix)));
         }
 
         public Task rowPrefix(String prefix) {
@@ -70,11 +70,18 @@ public record Sweep(long id, String task, State state, long timestamp, int perce
         }
 
         public Task columnPrefix(byte[] prefix) {
-            return new Task(wire.toBuilder().setColumnPrefix(ByteString.copyFrom(prefix)));
+            return new Task(wire.toBuilder().setColumnPrefix(checked(prefix)));
         }
 
         public Task columnPrefix(String prefix) {
             return columnPrefix(Keys.utf8(prefix));
+        }
+
+        private static ByteString checked(byte[] prefix) {
+            if (prefix.length == 0) {
+                throw new IllegalArgumentException("an empty prefix matches everything: leave it out for that");
+            }
+            return ByteString.copyFrom(prefix);
         }
 
         /** Only counts the keys, once. */

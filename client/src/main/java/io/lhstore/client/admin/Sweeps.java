@@ -11,10 +11,13 @@ import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Jobs in which the nodes go through the keys that match, and act on each by ordinary transactions. A sweep goes on
@@ -29,6 +32,8 @@ public final class Sweeps {
     /** An expiry rule. Its prefixes may be empty, but not both. */
     @SuppressWarnings("ArrayRecordComponent")
     public record Rule(String name, byte[] rowPrefix, byte[] columnPrefix, Duration after, Sweep sweep) {}
+
+    private static final int REPLACING_LEVEL = 4;
 
     private final Cluster cluster;
     private final Jobs jobs;
@@ -61,26 +66,28 @@ public final class Sweeps {
                 .setSubmit(ClusterJob.newBuilder()
                         .setCommand(command)
                         .setSweep(SweepPlan.newBuilder().setTask(wanted)));
+        boolean replaces = SweepPlans.isRule(wanted) && layout.featureLevel() >= REPLACING_LEVEL;
         List<ClusterJob> all = jobs.order(JobOrder.newBuilder());
         while (true) {
-            Optional<ClusterJob> own =
-                    all.stream().filter(job -> job.getCommand() == command).findAny();
-            Optional<ClusterJob> found =
-                    own.isPresent() ? own : running(all, other -> SweepPlans.areRivals(other, wanted));
-            if (found.isEmpty()) {
+            List<ClusterJob> rivals = running(all, other -> SweepPlans.areRivals(other, wanted));
+            if (replaces || rivals.isEmpty()) {
                 all = jobs.order(submit.setRound(
                         all.stream().mapToLong(ClusterJob::getRound).max().orElse(0)));
-            } else if (own.isPresent() || mayJoin(found.get().getSweep(), wanted)) {
+                rivals = running(all, other -> SweepPlans.areRivals(other, wanted));
+            }
+            Optional<ClusterJob> found = Stream.concat(
+                            all.stream().filter(job -> job.getCommand() == command),
+                            rivals.stream().filter(job -> SweepPlans.goesOnWith(job.getSweep(), wanted)))
+                    .findFirst();
+            if (found.isPresent()) {
+                // The rules that it has replaced may delete until their leases end.
+                rivals.stream().filter(job -> job.getId() < found.get().getId()).forEach(this::stop);
                 return Sweep.of(found.get());
-            } else {
-                stop(found.get());
+            } else if (!replaces && !rivals.isEmpty()) {
+                rivals.forEach(this::stop);
                 all = jobs.order(JobOrder.newBuilder());
             }
         }
-    }
-
-    private static boolean mayJoin(SweepPlan running, SweepTask wanted) {
-        return running.getTask().equals(wanted) && running.getStage() != SweepPlan.Stage.STOPPING;
     }
 
     /** To the observer's own columns. */
@@ -141,9 +148,11 @@ public final class Sweeps {
     }
 
     public List<Rule> expiryRules() {
-        return all().stream()
-                .filter(job -> SweepPlans.isRunning(job)
-                        && SweepPlans.isRule(job.getSweep().getTask()))
+        // Of two with one name, the later has replaced the earlier.
+        Map<String, ClusterJob> byName = new LinkedHashMap<>();
+        running(all(), SweepPlans::isRule)
+                .forEach(job -> byName.put(job.getSweep().getTask().getName(), job));
+        return byName.values().stream()
                 .map(job -> {
                     SweepTask task = job.getSweep().getTask();
                     return new Rule(
@@ -158,22 +167,25 @@ public final class Sweeps {
 
     /** Returns when the rule can delete nothing more, or false at once if there is none of that name. */
     public boolean dropExpiryRule(String name) {
-        Optional<ClusterJob> rule =
+        List<ClusterJob> rules =
                 running(all(), task -> SweepPlans.isRule(task) && task.getName().equals(name));
-        rule.ifPresent(this::stop);
-        return rule.isPresent();
+        // Even if there is none: a rule whose outcome is unknown may still be on its way.
+        jobs.order(JobOrder.newBuilder().setDropRule(name));
+        rules.forEach(this::stop);
+        return !rules.isEmpty();
     }
 
-    private static Optional<ClusterJob> running(List<ClusterJob> all, Predicate<SweepTask> wanted) {
+    private static List<ClusterJob> running(List<ClusterJob> all, Predicate<SweepTask> wanted) {
         return all.stream()
                 .filter(job ->
                         SweepPlans.isRunning(job) && wanted.test(job.getSweep().getTask()))
-                .findAny();
+                .toList();
     }
 
     private ClusterJob job(long id) {
-        return all().stream()
-                .filter(job -> job.getId() == id)
+        upgradedLayout();
+        return jobs.order(JobOrder.newBuilder().setId(id)).stream()
+                .filter(job -> job.hasSweep() && job.getId() == id)
                 .findAny()
                 .orElseThrow(() -> new RefusedException("the cluster has no record of a sweep " + id));
     }
@@ -186,7 +198,7 @@ public final class Sweeps {
     }
 
     private Layout upgradedLayout() {
-        Layout layout = cluster.layout();
+        Layout layout = cluster.confirmedLayout();
         if (layout.featureLevel() < Operation.JOB.featureLevel()) {
             throw new RefusedException(
                     "sweeps need feature level " + Operation.JOB.featureLevel() + ": finish upgrading the nodes");

@@ -6,11 +6,13 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.Key;
 import io.lhstore.client.LimitExceededException;
 import io.lhstore.client.Observers;
+import io.lhstore.client.RefusedException;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.Backlogs;
 import io.lhstore.client.engine.Engine;
+import io.lhstore.client.engine.Orders;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
@@ -21,6 +23,8 @@ import io.lhstore.protocol.wire.Enlist;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.Table;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -33,6 +37,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
@@ -79,26 +84,72 @@ public final class ClusterObservers implements Observers {
     }
 
     private void define(ObserverDefinition wanted) {
-        await(driver.timeoutMillis(), "not every bucket has learned of the observer " + wanted.getName(), () -> {
+        AdminRequest order = AdminRequest.newBuilder().setDefineObserver(wanted).build();
+        BooleanSupplier known = () -> {
             List<BucketBacklog> survey = survey();
-            long knowing = parts(survey, wanted.getName())
-                    .filter(part -> part.getDefinition().equals(wanted))
-                    .count();
-            if (knowing == 0) {
-                ask(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setDefineObserver(wanted)));
+            return parts(survey, wanted.getName())
+                            .filter(part -> part.getDefinition().equals(wanted) && !part.getSearching())
+                            .count()
+                    == survey.size();
+        };
+        String complaint = "not every bucket has learned of the observer " + wanted.getName();
+        try {
+            // Even if it is defined: a drop whose outcome is unknown may still be on its way.
+            change(order, defined -> defined.contains(wanted), known, complaint);
+        } catch (RefusedException e) {
+            // To repeat a definition takes no admin certificate.
+            if (!confirmed().orElseGet(this::ofFirstBucket).contains(wanted)) {
+                throw e;
             }
-            return knowing == survey.size()
-                    && parts(survey, wanted.getName()).noneMatch(BucketBacklog.Observer::getSearching);
-        });
+            await(driver.timeoutMillis(), complaint, known);
+        }
     }
 
     @Override
     public void drop(String name) {
-        checked(name);
-        await(driver.timeoutMillis(), "not every bucket has dropped the observer " + name, () -> {
-            ask(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setDropObserver(name)));
-            return parts(survey(), name).findAny().isEmpty();
+        change(
+                AdminRequest.newBuilder().setDropObserver(checked(name)).build(),
+                defined -> defined.stream()
+                        .noneMatch(observer -> observer.getName().equals(name)),
+                () -> parts(survey(), name).findAny().isEmpty(),
+                "not every bucket has dropped the observer " + name);
+    }
+
+    /** Returns once every bucket follows the order, or another client's has undone it. */
+    private void change(
+            AdminRequest order,
+            Predicate<List<ObserverDefinition>> stands,
+            BooleanSupplier followed,
+            String complaint) {
+        boolean durable = give(order);
+        await(driver.timeoutMillis(), complaint, () -> {
+            if (followed.getAsBoolean()) {
+                return true;
+            } else if (!durable) {
+                give(order);
+                return false;
+            }
+            return confirmed().filter(stands.negate()).isPresent();
         });
+    }
+
+    private boolean give(AdminRequest order) {
+        return driver.await(engine -> new Orders(engine, driver.timeoutMillis()).give(order, new SecureRandom()))
+                .stamped();
+    }
+
+    /** Empty until the cluster has feature level 4. */
+    private Optional<List<ObserverDefinition>> confirmed() {
+        Table table = driver.await(engine -> new Orders(engine, driver.timeoutMillis()).header());
+        return table.getVersion() == 0
+                ? Optional.empty()
+                : Optional.of(table.getObservers().getObserversList());
+    }
+
+    private List<ObserverDefinition> ofFirstBucket() {
+        return driver.await(engine -> Backlogs.of(engine, 0, 0)).getObserversList().stream()
+                .map(BucketBacklog.Observer::getDefinition)
+                .toList();
     }
 
     @Override
@@ -144,9 +195,7 @@ public final class ClusterObservers implements Observers {
 
     @Override
     public List<Definition> definitions() {
-        return driver.await(engine -> Backlogs.of(engine, 0, 0)).getObserversList().stream()
-                .map(observer -> definition(observer.getDefinition()))
-                .toList();
+        return ofFirstBucket().stream().map(ClusterObservers::definition).toList();
     }
 
     @Override

@@ -8,30 +8,41 @@ import io.lhstore.core.replica.Service;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Messages;
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.Archive;
 import io.lhstore.protocol.wire.Table;
 
-/** The control group's replicated state: the table. Each log entry is a delta. */
+/** The control group's replicated state: the table and its {@link Archives}. Each log entry is a delta. */
 public final class ControlGroup implements Machine {
     private final Layout layout = new Layout();
+    private final Archives archives = new Archives();
 
     public ControlGroup(Table state) {
-        layout.apply(state);
+        apply(state);
     }
 
     @Override
     public void apply(ByteString command, Replica replica) {
-        if (!layout.apply(Messages.parse(Table.parser(), command))) {
+        if (!apply(Messages.parse(Table.parser(), command))) {
             throw new IllegalStateException("a change does not follow table version " + layout.version());
         }
     }
 
+    private boolean apply(Table table) {
+        archives.add(table.getArchive());
+        return layout.apply(
+                table.hasArchive() ? table.toBuilder().clearArchive().build() : table);
+    }
+
     @Override
     public MessageLite save() {
-        return layout.whole();
+        Archive archive = archives.save();
+        return archive.equals(Archive.getDefaultInstance())
+                ? layout.whole()
+                : layout.whole().toBuilder().setArchive(archive).build();
     }
 
     @Override
     public Service serve(Tenure tenure) {
-        return new ControlService(layout, tenure);
+        return new ControlService(layout, archives, tenure);
     }
 }

@@ -10,15 +10,13 @@ import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.RecoveryPlans;
 import io.lhstore.protocol.TablePages;
 import io.lhstore.protocol.wire.AdminRequest;
-import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.Archive;
 import io.lhstore.protocol.wire.Holdup;
-import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Report;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Table;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,15 +29,15 @@ public final class ControlService implements Service {
     private final Crews crews;
     private final RecoveryJob recovery;
     private final long id;
-    private final List<Call> awaitingHolds = new ArrayList<>();
-    private final List<Call> awaitingJobs = new ArrayList<>();
+    private final OrderDesk desk;
     private boolean changing;
 
-    ControlService(Layout layout, Tenure tenure) {
+    ControlService(Layout layout, Archives archives, Tenure tenure) {
         this.layout = layout;
         this.tenure = tenure;
         context = tenure.context();
         controller = new Controller(layout, context.settings, context.random, context.now());
+        desk = new OrderDesk(layout, archives, controller, tenure);
         crews = new Crews(context.now());
         recovery = new RecoveryJob(layout, tenure);
         id = context.random.nextLong() | 1;
@@ -89,51 +87,26 @@ public final class ControlService implements Service {
             recovery.serve(call);
             return;
         }
-        if (order.hasJob()) {
-            answer(call, controller.jobs.grant(order.getJob()), awaitingJobs);
-            return;
-        }
-        if (!order.hasHold()) {
-            call.reply(controller.onAdmin(order));
-            return;
-        }
-        answer(
-                call,
-                controller.holds.grant(order.getHold(), controller.clock.steadyMillis(), context.clock.wall()),
-                awaitingHolds);
-    }
-
-    private void answer(Call call, @Nullable String objection, List<Call> untilDurable) {
-        if (objection != null) {
-            tenure.confirm(() -> call.reply(Response.Code.INVALID, objection));
-        } else {
-            untilDurable.add(call);
-        }
+        desk.serve(call);
     }
 
     @Override
     public void tick() {
         controller.holds.expire(controller.clock.steadyMillis(), context.clock.wall());
-        if (!changing && controller.holds.all().equals(layout.holds())) {
-            List<NamedHold> durable = layout.holds();
-            awaitingHolds.forEach(call ->
-                    tenure.confirm(() -> call.reply(Response.newBuilder().addAllHolds(durable))));
-            awaitingHolds.clear();
-        }
-        awaitingHolds.removeIf(Call::isAnswered);
-        if (!changing && controller.jobs.all().equals(layout.jobs())) {
-            List<ClusterJob> durable = layout.jobs();
-            awaitingJobs.forEach(call ->
-                    tenure.confirm(() -> call.reply(Response.newBuilder().addAllJobs(durable))));
-            awaitingJobs.clear();
-        }
-        awaitingJobs.removeIf(Call::isAnswered);
         controller.jobs.review(tenure.context().questions::add);
-        Table change = changing ? null : nextChange();
-        if (change != null) {
-            changing = true;
-            tenure.propose(change.toByteString(), () -> changing = false);
+        if (changing) {
+            return;
         }
+        Table change = nextChange();
+        if (change == null) {
+            desk.settle();
+            return;
+        }
+        changing = true;
+        tenure.propose(change.toByteString(), () -> {
+            changing = false;
+            desk.settle();
+        });
     }
 
     private @Nullable Table nextChange() {
@@ -141,11 +114,18 @@ public final class ControlService implements Service {
             controller.giveUp(RecoveryPlans.givenUp(layout.recovery()));
         }
         Table change = controller.nextChange(context.now());
+        Archive archive = controller.hasDraftedAll() ? desk.draft() : Archive.getDefaultInstance();
         RecoveryPlan plan = recovery.nextChange(change);
-        if (plan == null) {
-            return change;
+        if (plan != null) {
+            change = toAmend(change).setRecovery(plan).build();
         }
+        return archive.equals(Archive.getDefaultInstance())
+                ? change
+                : toAmend(change).setArchive(archive).build();
+    }
+
+    private Table.Builder toAmend(@Nullable Table change) {
         return (change != null ? change : layout.since(layout.version()))
-                .toBuilder().setVersion(layout.version() + 1).setRecovery(plan).build();
+                .toBuilder().setVersion(layout.version() + 1);
     }
 }

@@ -11,6 +11,7 @@ import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.GroupFact;
 import io.lhstore.protocol.wire.Holdup;
 import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.Report;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Table;
@@ -60,6 +61,7 @@ public final class Controller {
     private long lastCallMillis;
     private long now;
     private long nextPass;
+    private boolean draftedAll;
     private long nextBalance;
 
     /** The caller keeps {@code layout} at the applied table. */
@@ -147,6 +149,15 @@ public final class Controller {
                 : Response.newBuilder().setCode(Response.Code.INVALID).setDetail(objection);
     }
 
+    boolean isDefined(ObserverDefinition observer) {
+        return catalog.observers().getObserversList().contains(observer);
+    }
+
+    /** Whether the last call of {@link #nextChange} gave all that had been ordered. It does so only now and then. */
+    boolean hasDraftedAll() {
+        return draftedAll;
+    }
+
     /** For the nodes whose disks a recovery has given up. A coming change shows it. */
     public void giveUp(List<Integer> nodes) {
         nodes.stream().map(roster::find).filter(Objects::nonNull).forEach(roster::giveUp);
@@ -155,7 +166,8 @@ public final class Controller {
     /** To be called every tick. A returned delta must apply before the next call, or this controller be dropped. */
     public @Nullable Table nextChange(long nowMillis) {
         advanceClock(nowMillis);
-        if (now < nextPass || !(plan.ready() || plan.index(BUCKETS_INDEXED_PER_TICK))) {
+        draftedAll = now >= nextPass && (plan.ready() || plan.index(BUCKETS_INDEXED_PER_TICK));
+        if (!draftedAll) {
             return null;
         }
         long passMillis = settings.get(Setting.REPORT_MILLIS) / 4

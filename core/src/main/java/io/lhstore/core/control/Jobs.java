@@ -3,6 +3,7 @@ package io.lhstore.core.control;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.runtime.PeerContext.Question;
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.Restorations;
 import io.lhstore.protocol.SweepPlans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
@@ -10,6 +11,7 @@ import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.JobProgress;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Report;
+import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.SweepTask;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,10 +29,13 @@ final class Jobs {
     /** Of each kind. Every delta of the table carries them. */
     private static final int ENDED_KEPT = 4;
 
+    private static final int ORDERS_LEVEL = 4;
+
     private final Layout layout;
     private final RestorePhases restore;
     private final SweepPasses sweep;
     private final List<ClusterJob.Builder> jobs = new ArrayList<>();
+    private final List<ClusterJob> retired = new ArrayList<>();
 
     Jobs(Layout layout, ObserverCatalog catalog, SweepPasses sweep) {
         this.sweep = sweep;
@@ -41,6 +46,23 @@ final class Jobs {
 
     List<ClusterJob> all() {
         return jobs.stream().map(ClusterJob.Builder::build).toList();
+    }
+
+    /** Those that have left {@link #all} since the last call. Somebody may still be waiting for their end. */
+    List<ClusterJob> takeRetired() {
+        List<ClusterJob> taken = layout.featureLevel() >= ORDERS_LEVEL ? List.copyOf(retired) : List.of();
+        retired.clear();
+        return taken;
+    }
+
+    /** The timestamp of the last whole restore, below which no bucket answers, or 0. */
+    long horizon() {
+        return jobs.stream()
+                .filter(job -> job.getRestore().getPhase() == RestorePlan.Phase.OPENING
+                        && Restorations.isWhole(job.getRestore()))
+                .mapToLong(job -> job.getRestore().getTimestamp())
+                .max()
+                .orElse(0);
     }
 
     void hear(Report report) {
@@ -60,6 +82,13 @@ final class Jobs {
     /** Returns why not, or null. An order about a round that is over is no error: its sender sees that in the answer. */
     @Nullable
     String grant(JobOrder order) {
+        if (order.hasDropRule()) {
+            jobs.stream()
+                    .filter(job -> isRunningRule(job)
+                            && job.getSweep().getTask().getName().equals(order.getDropRule()))
+                    .forEach(rule -> sweep.stop(rule, ""));
+            return null;
+        }
         if (order.hasSubmit()) {
             return order.getRound() == newestRound() ? submit(order.getSubmit().toBuilder()) : null;
         }
@@ -82,18 +111,36 @@ final class Jobs {
                 .filter(job -> job.getPlanCase() == wanted.getPlanCase())
                 .collect(Collectors.partitioningBy(job -> job.getState() == State.RUNNING));
         List<ClusterJob.Builder> running = Objects.requireNonNull(byRunning.get(true));
-        if (running.stream().anyMatch(job -> kind.areRivals(job, wanted))) {
+        List<ClusterJob.Builder> rivals =
+                running.stream().filter(job -> kind.areRivals(job, wanted)).toList();
+        if (!rivals.stream().allMatch(rival -> givesWay(rival, wanted))) {
             return null;
         }
-        String objection = kind.admit(wanted, running);
+        String objection = kind.admit(
+                wanted,
+                running.stream().filter(job -> !kind.areRivals(job, wanted)).toList());
         if (objection == null) {
+            rivals.forEach(rival -> kind.stop(rival, ""));
             long id = nextRound();
             jobs.add(wanted.setId(id).setRound(id).setState(State.RUNNING));
             List<ClusterJob.Builder> ended = Objects.requireNonNull(byRunning.get(false));
-            ended.subList(0, Math.max(0, ended.size() - ENDED_KEPT))
-                    .forEach(old -> jobs.removeIf(job -> job.getId() == old.getId()));
+            for (ClusterJob.Builder old : ended.subList(0, Math.max(0, ended.size() - ENDED_KEPT))) {
+                jobs.removeIf(job -> job.getId() == old.getId());
+                retired.add(old.build());
+            }
         }
         return objection;
+    }
+
+    /** One change stops a rule and records the next of its name, so there is never none. */
+    private boolean givesWay(ClusterJob.Builder rival, ClusterJob.Builder wanted) {
+        return layout.featureLevel() >= ORDERS_LEVEL
+                && isRunningRule(rival)
+                && !SweepPlans.goesOnWith(rival.getSweep(), wanted.getSweep().getTask());
+    }
+
+    private static boolean isRunningRule(ClusterJob.Builder job) {
+        return SweepPlans.isRunning(job) && SweepPlans.isRule(job.getSweep().getTask());
     }
 
     private @Nullable String direct(ClusterJob.Builder job, JobOrder order) {

@@ -111,7 +111,10 @@ final class RestorePhases implements JobKind {
             return "the restore is whole already, and buckets may be serving it";
         } else if (plan.getPhase() != Phase.UNDOING) {
             if (plan.getTimestamp() != 0 || job.getRound() != job.getId()) {
-                plan.getObserversList().forEach(observer -> catalog.drop(observer.getName()));
+                // An operator may have given the name to another observer since.
+                plan.getObserversList().stream()
+                        .filter(catalog.observers().getObserversList()::contains)
+                        .forEach(observer -> catalog.drop(observer.getName()));
             }
             plan.setPhase(Phase.UNDOING);
             job.setFailure(failure);

@@ -1,0 +1,64 @@
+package io.lhstore.client.engine;
+
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.UnavailableException;
+import io.lhstore.protocol.Operation;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.Stamp;
+import io.lhstore.protocol.wire.Table;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/** Gives the control group orders that take effect at most once, and never after a later one about the same thing. */
+public final class Orders {
+    /** An order has no stamp until the cluster has feature level 4. Its OK may then come before it is durable. */
+    public record Answer(Response response, boolean stamped) {}
+
+    private final Engine engine;
+    private final long deadline;
+
+    /** All its calls together have that long. */
+    public Orders(Engine engine, long timeoutMillis) {
+        this.engine = engine;
+        deadline = engine.timers.now() + timeoutMillis;
+    }
+
+    /** After a {@link RefusedException} it has no effect. After an {@link UnavailableException} it may have. */
+    public CompletableFuture<Answer> give(AdminRequest order, RandomGenerator random) {
+        return give(order, random.nextLong() | 1);
+    }
+
+    /** The confirmed table without members and placements, or an empty one until the cluster has feature level 4. */
+    public CompletableFuture<Table> header() {
+        Request.FetchTable.Builder fetch = Request.FetchTable.newBuilder()
+                .setSince(Long.MAX_VALUE)
+                .setPage(0)
+                .setConfirmed(true);
+        return engine.call(Request.newBuilder().setFetchTable(fetch), deadline)
+                .thenApply(Response::getTable)
+                .exceptionallyCompose(failure -> Engine.cause(failure) instanceof RefusedException
+                        ? CompletableFuture.completedFuture(Table.getDefaultInstance())
+                        : CompletableFuture.failedFuture(failure))
+                .thenApply(table -> table.getFeatureLevel() >= Operation.CONFIRM_TABLE.featureLevel()
+                        ? table
+                        : Table.getDefaultInstance());
+    }
+
+    private CompletableFuture<Answer> give(AdminRequest order, long id) {
+        return header().thenCompose(table -> {
+            AdminRequest.Builder sent = order.toBuilder();
+            if (table.getVersion() != 0) {
+                sent.setStamp(Stamp.newBuilder().setId(id).setSeen(table.getVersion()));
+            }
+            return engine.call(Request.newBuilder().setAdmin(sent), deadline)
+                    .thenCompose(response -> switch (response.getCode()) {
+                        case OK -> CompletableFuture.completedFuture(new Answer(response, sent.hasStamp()));
+                        case CONFLICT -> give(order, id);
+                        case TOO_OLD -> throw new UnavailableException(response.getDetail());
+                        default -> throw Engine.failure(response);
+                    });
+        });
+    }
+}

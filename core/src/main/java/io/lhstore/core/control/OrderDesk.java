@@ -1,0 +1,103 @@
+package io.lhstore.core.control;
+
+import io.lhstore.core.replica.Tenure;
+import io.lhstore.core.runtime.Call;
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Archive;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.JobOrder;
+import io.lhstore.protocol.wire.Response;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Takes administrators' orders, and answers each once the first change that was drafted after it is durable. */
+final class OrderDesk {
+    private record Waiting(Call call, Response.Builder answer) {}
+
+    private final Layout layout;
+    private final Archives archives;
+    private final Controller controller;
+    private final Tenure tenure;
+    private final Receipts receipts;
+    private final List<Waiting> undrafted = new ArrayList<>();
+    private final List<Waiting> drafted = new ArrayList<>();
+
+    OrderDesk(Layout layout, Archives archives, Controller controller, Tenure tenure) {
+        this.layout = layout;
+        this.archives = archives;
+        this.controller = controller;
+        this.tenure = tenure;
+        receipts = new Receipts(layout, archives);
+    }
+
+    void serve(Call call) {
+        AdminRequest order = call.request().getAdmin();
+        if (onlyAsks(order)) {
+            reply(new Waiting(call, Response.newBuilder()));
+        } else if (order.hasDefineObserver() && controller.isDefined(order.getDefineObserver())) {
+            // Every worker repeats the definition as it starts, and they must not hold each other up.
+            receipts.overtake(order);
+            undrafted.add(new Waiting(call, Response.newBuilder()));
+        } else {
+            undrafted.add(new Waiting(call, receipts.admit(order, () -> carryOut(order))));
+        }
+    }
+
+    private static boolean onlyAsks(AdminRequest order) {
+        return order.hasHold()
+                ? order.getHold().getName().isEmpty()
+                : order.hasJob() && order.getJob().getActionCase() == JobOrder.ActionCase.ACTION_NOT_SET;
+    }
+
+    private Response.Builder carryOut(AdminRequest order) {
+        if (order.hasJob()) {
+            return Receipts.answer(controller.jobs.grant(order.getJob()));
+        } else if (order.hasHold()) {
+            long timestamp = order.getHold().getTimestamp();
+            long horizon = controller.jobs.horizon();
+            return Receipts.answer(
+                    timestamp != 0 && timestamp < horizon
+                            ? "timestamp " + timestamp + " is too old to hold: the keys were restored at " + horizon
+                            : controller.holds.grant(
+                                    order.getHold(),
+                                    controller.clock.steadyMillis(),
+                                    tenure.context().clock.wall()));
+        }
+        return controller.onAdmin(order);
+    }
+
+    /** The controller has drafted all that was ordered so far. Returns what must be logged with that. */
+    Archive draft() {
+        drafted.addAll(undrafted);
+        undrafted.clear();
+        return Archive.newBuilder()
+                .addAllReceipts(receipts.draft())
+                .addAllJobs(controller.jobs.takeRetired())
+                .build();
+    }
+
+    /** The last draft is applied, or changed nothing. */
+    void settle() {
+        drafted.forEach(this::reply);
+        drafted.clear();
+    }
+
+    private void reply(Waiting waiting) {
+        AdminRequest order = waiting.call.request().getAdmin();
+        Response.Builder answer = waiting.answer;
+        if (order.hasHold()) {
+            answer.addAllHolds(layout.holds());
+        } else if (order.hasJob()) {
+            archives.jobs().stream().filter(job -> isAbout(order.getJob(), job)).forEach(answer::addJobs);
+            answer.addAllJobs(layout.jobs());
+        }
+        tenure.confirm(() -> waiting.call.reply(answer));
+    }
+
+    private static boolean isAbout(JobOrder order, ClusterJob job) {
+        return job.getId() == order.getId()
+                || job.getRound() == order.getRound()
+                || (order.hasSubmit() && job.getCommand() == order.getSubmit().getCommand());
+    }
+}

@@ -1,0 +1,25 @@
+# A hold accepted a timestamp from before a restore
+
+## Found by
+
+A model, in a review of 0.3.0.
+
+## How it showed
+
+`hold create --at` succeeded, though no bucket could answer that snapshot.
+
+## Cause
+
+Only the fence was checked.
+
+## Fix
+
+The control group refuses a timestamp below that of the last whole restore in its table. After a refill or a recovery the other buckets still answer, so a hold is allowed.
+
+## Test
+
+`RestoreFaultsTest.aTimestampFromBeforeARestoreCannotBeHeld`. Without the fix, the hold was granted.
+
+## Cost
+
+None.
