@@ -22,6 +22,9 @@ gets an id from the new table.
 `GenerationFaultsTest.anEmptyFolderTakesNoIdThatOnlyTheOldSideGaveOut`. Without the fix the node took the id. Another test there makes up
 a generation that no table records, and then adds a node. That generation now reaches as far as the added node.
 
+The tester's script waits for the node to join while the link is still cut, so it no longer reaches its end. With the link mended first, the
+node joins as 7, and node 6 lives.
+
 ## Cost
 
 Such a node joins only once its seed has the new table.

@@ -218,6 +218,25 @@ class StartTest {
     }
 
     @Test
+    void initIsNotAdvisedWhereAClusterExpectsAMember() throws Exception {
+        try (LocalCluster cluster = LocalCluster.at(folder.resolve("cluster"))
+                .up(LocalCluster.Options.forTests().nodes(2).replicas(1))) {
+            cluster.kill(2);
+            Process empty = node(folder.resolve("empty"), cluster.address(2))
+                    .redirectOutput(folder.resolve("log").toFile())
+                    .start();
+            try (Store store = Store.connect(cluster.address(2))) {
+                await().atMost(Duration.ofMinutes(1))
+                        .untilAsserted(() -> assertThatThrownBy(store.admin()::status)
+                                .hasMessageContaining("of a running cluster expects a member")
+                                .hasMessageNotContaining("lhstore init"));
+            } finally {
+                empty.destroyForcibly().waitFor();
+            }
+        }
+    }
+
+    @Test
     void administrationWaitsForNodesAsLongAsItsTimeoutSays() {
         try (LocalCluster cluster = LocalCluster.at(folder)
                         .up(LocalCluster.Options.forTests().nodes(1).replicas(1));

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -41,8 +42,7 @@ final class Cluster {
     private static final int LONGEST_PAUSE_MILLIS = 2000;
     private static final int LATE_POLL_MILLIS = 200;
     private static final int OTHERS_ASKED = 8;
-    private static final String NO_CLUSTER =
-            "no node that answers belongs to a cluster yet: create one with `lhstore init`";
+    private static final String NO_CLUSTER = "no node that answers belongs to a cluster yet: ";
 
     /** What each address said, or why it said nothing. */
     record Answers(Map<String, NodeInfo> infos, Map<String, String> failures) {}
@@ -150,17 +150,22 @@ final class Cluster {
     /** In several tries, so that the questions to dead nodes end soon after another has answered. */
     private String firstWithTable(long totalMillis) {
         long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(totalMillis);
+        AtomicReference<String> advice = new AtomicReference<>("create one with `lhstore init`");
         return patiently(totalMillis, () -> {
                     long left = TimeUnit.NANOSECONDS.toMillis(deadline - System.nanoTime());
                     // A try is as long as all before it, in case the answer is only slow.
                     long wanted = Math.max(silenceMillis(), totalMillis - left);
-                    return askWhoHasTable(Math.max(SHORTEST_PAUSE_MILLIS, Math.min(wanted, left)));
+                    return askWhoHasTable(Math.max(SHORTEST_PAUSE_MILLIS, Math.min(wanted, left)), advice);
                 })
-                .orElseThrow(() -> new UnavailableException(NO_CLUSTER));
+                .orElseThrow(() -> new UnavailableException(NO_CLUSTER + advice.get()));
     }
 
-    /** Empty if every node answers, and none has one. */
-    private Optional<String> askWhoHasTable(long millis) {
+    /**
+     * Empty if every node answers, and none has one.
+     *
+     * @param advice is replaced by what any node has against {@code init}
+     */
+    private Optional<String> askWhoHasTable(long millis, AtomicReference<String> advice) {
         CompletableFuture<Optional<String>> first = new CompletableFuture<>();
         List<String> known =
                 Driver.join(driver.submit(engine -> CompletableFuture.completedFuture(engine.knownAddresses())));
@@ -170,6 +175,10 @@ final class Cluster {
                 .map(seed -> inspect(seed, BRIEF, millis).thenApply(response -> {
                     if (response.getInfo().getTableVersion() > 0) {
                         first.complete(Optional.of(seed));
+                    }
+                    String objection = response.getInfo().getCondition().getAgainstInit();
+                    if (!objection.isEmpty()) {
+                        advice.set(objection);
                     }
                     return response;
                 }))
@@ -181,8 +190,8 @@ final class Cluster {
                     } else if (asked.stream().allMatch(CompletableFuture::isCompletedExceptionally)) {
                         first.completeExceptionally(Engine.cause(failure));
                     } else {
-                        first.completeExceptionally(
-                                new UnavailableException(Engine.cause(failure).getMessage() + "; and " + NO_CLUSTER));
+                        first.completeExceptionally(new UnavailableException(
+                                Engine.cause(failure).getMessage() + "; and " + NO_CLUSTER + advice.get()));
                     }
                 });
         return Driver.join(first);
