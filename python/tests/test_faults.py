@@ -142,6 +142,20 @@ def test_a_recovery_ends_open_snapshots_and_the_store_goes_on(through_relay, row
     through_relay(test)
 
 
+def test_a_timestamp_from_before_a_recovery_gives_no_changes(through_relay, row):
+    async def test(relay, store):
+        async with store.snapshot() as earlier:
+            since = await earlier.timestamp()
+            relay.generation = 7
+            await store.transact(adder(row, []))
+            async with store.snapshot() as anew, store.snapshot() as later:
+                with pytest.raises(lhstore.TooOldError):
+                    _ = [change async for change in later.changes(since)]
+                assert [change async for change in later.changes(await anew.timestamp(), row_prefix=row)] == []
+
+    through_relay(test)
+
+
 def test_another_cluster_is_not_believed(through_relay, row):
     async def test(relay, store):
         relay.generation, relay.descends = 7, False

@@ -55,6 +55,9 @@ class Attempt:
 
     async def _timestamp_of(self, since: int | str) -> int:
         if isinstance(since, int):
+            await self.start()
+            if since > 0 and self._cluster.may_be_given_up(since):
+                raise TooOldError(f"nodes that a recovery gave up may have issued timestamp {since}: give its cursor")
             return since
         if not re.fullmatch("[1-9][0-9]*@[0-9a-f]{16}", since):
             raise ValueError(f"{since!r} is not a whole cursor")
@@ -271,9 +274,12 @@ class Attempt:
         while True:
             self._generation = self._cluster.generation
             try:
-                return await self._ask(request)
+                response = await self._ask(request)
             except RecoveredError:
                 self.beaten = False
+            else:
+                self._cluster.note_issued(self._generation, response.timestamp)
+                return response
 
     async def _page(self, page: dict[str, Any], resume: bytes) -> Message:
         await self.start()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import random
 from collections.abc import Coroutine
 from pathlib import Path
@@ -53,6 +54,10 @@ class Cluster:
         #: The cluster's id, which each recovery changes. 0 until a node has answered.
         self.generation = 0
         self.earlier_generations: set[int] = set()
+        #: Of the timestamps that the store was issued: the lowest of this generation, the highest of all, and the highest
+        #: from earlier generations, whose oracle may have been ahead of this one's.
+        self._lowest_issued = math.inf
+        self._highest_issued = self._highest_ended = 0
         #: The timestamp of each open snapshot, by its `id`.
         self.open_snapshots: dict[int, int] = {}
         self._seeds = addresses
@@ -178,6 +183,17 @@ class Cluster:
             connection = self._connections[address] = Connection(address, self._tls, self._believe)
         return connection
 
+    def note_issued(self, generation: int, timestamp: int) -> None:
+        if generation == self.generation:
+            self._lowest_issued = min(self._lowest_issued, timestamp)
+        else:
+            self._highest_ended = max(self._highest_ended, timestamp)
+        self._highest_issued = max(self._highest_issued, timestamp)
+
+    def may_be_given_up(self, timestamp: int) -> bool:
+        """Nodes that a recovery gave up go on issuing the same timestamps as the cluster, for other data."""
+        return bool(self.earlier_generations) and (timestamp < self._lowest_issued or timestamp <= self._highest_ended)
+
     def _believe(self, frame: Message) -> bool:
         if frame.cluster in (self.generation, 0):
             return True
@@ -188,6 +204,7 @@ class Cluster:
             # No request of the old generation may share a frame with one of the new.
             self._close_connections("the cluster has been recovered")
             self.open_snapshots.clear()
+            self._lowest_issued, self._highest_ended = math.inf, self._highest_issued
         self.generation, self.earlier_generations = frame.cluster, earlier
         return True
 

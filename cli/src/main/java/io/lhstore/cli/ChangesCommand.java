@@ -1,5 +1,6 @@
 package io.lhstore.cli;
 
+import java.util.stream.Stream;
 import io.lhstore.bench.ClusterOptions;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.cli.text.JsonLinesWriter;
@@ -39,19 +40,26 @@ final class ChangesCommand implements Callable<Integer> {
     /** Each round asks every bucket, so the pause doubles up to this while nothing changes. */
     private static final long LONGEST_PAUSE_MILLIS = 400;
 
-    record Start(Moment moment, @Nullable Cursor cursor) {
-        static final class Converter implements ITypeConverter<Start> {
+    /** @param bare given as a timestamp alone, which does not say whose history it is in */
+    record Point(Moment moment, @Nullable Cursor cursor, boolean bare) {
+        static final class Converter implements ITypeConverter<Point> {
             @Override
-            public Start convert(String text) {
+            public Point convert(String text) {
                 if (!text.contains("@")) {
-                    return new Start(new Moment.Converter().convert(text), null);
+                    return new Point(new Moment.Converter().convert(text), null, text.matches("[0-9]+"));
                 }
                 try {
                     Cursor cursor = Cursor.parse(text);
-                    return new Start(_ -> cursor.timestamp(), cursor);
+                    return new Point(_ -> cursor.timestamp(), cursor, false);
                 } catch (IllegalArgumentException e) {
                     throw new TypeConversionException(String.valueOf(e.getMessage()));
                 }
+            }
+        }
+
+        void requireHistoryOf(Snapshot snapshot) {
+            if (cursor != null) {
+                cursor.requireHistoryOf(snapshot);
             }
         }
     }
@@ -60,17 +68,17 @@ final class ChangesCommand implements Callable<Integer> {
             names = "--from",
             required = true,
             paramLabel = "TS",
-            converter = Start.Converter.class,
+            converter = Point.Converter.class,
             description = "The earlier snapshot: the last run's cursor, " + Moment.FORMS + ". 0 gives every key.")
-    Start from = new Start(_ -> 0, null);
+    Point from = new Point(_ -> 0, null, false);
 
     @Option(
             names = "--to",
             paramLabel = "TS",
-            converter = Moment.Converter.class,
+            converter = Point.Converter.class,
             description = "The later snapshot, in the same forms. Default: now.")
     @Nullable
-    Moment to;
+    Point to;
 
     @Option(
             names = "--follow",
@@ -101,26 +109,35 @@ final class ChangesCommand implements Callable<Integer> {
             long since = from.moment().timestamp(store);
             // While it is open, clean-up does not pass it.
             try (Snapshot earlier = since == 0 ? null : store.snapshotAt(since)) {
-                if (earlier != null && from.cursor() != null) {
-                    from.cursor().requireHistoryOf(earlier);
+                if (earlier != null) {
+                    from.requireHistoryOf(earlier);
                 }
                 if (follow) {
                     follow(store, earlier, scan, out);
                 } else {
-                    printOnce(store, since, scan, out);
+                    printOnce(store, earlier, scan, out);
                 }
             }
             return Exit.DONE;
         }
     }
 
-    private void printOnce(Store store, long since, Scan scan, JsonLinesWriter out) throws IOException {
-        try (Snapshot later = to == null ? store.snapshot() : store.snapshotAt(to.timestamp(store))) {
-            print(later, since, scan, out);
+    private void printOnce(Store store, @Nullable Snapshot earlier, Scan scan, JsonLinesWriter out) throws IOException {
+        try (Snapshot later = to == null ? store.snapshot() : store.snapshotAt(to.moment().timestamp(store))) {
+            if (to != null) {
+                to.requireHistoryOf(later);
+            }
+            print(changes(earlier, later, scan, from.bare()), out);
             out.flush();
-            System.err.printf(
-                    "%,d changed, complete up to timestamp %d, cursor %s%n",
-                    printed, later.timestamp(), later.cursor());
+            if (which.hasGaps()) {
+                System.err.printf(
+                        "%,d changed up to timestamp %d, with gaps: the next run needs the same --from%n",
+                        printed, later.timestamp());
+            } else {
+                System.err.printf(
+                        "%,d changed, complete up to timestamp %d, cursor %s%n",
+                        printed, later.timestamp(), later.cursor());
+            }
             which.reportGaps();
         }
     }
@@ -130,11 +147,13 @@ final class ChangesCommand implements Callable<Integer> {
             throws IOException, InterruptedException {
         Snapshot earlier = first;
         Snapshot later = null;
+        boolean bare = from.bare();
         long pause = SHORTEST_PAUSE_MILLIS;
         while (true) {
             try {
                 later = later == null ? store.snapshot() : later;
-                print(later, earlier == null ? 0 : earlier.timestamp(), last == null ? scan : scan.after(last), out);
+                print(changes(earlier, later, last == null ? scan : scan.after(last), bare), out);
+                bare = false;
                 out.writeComplete(later.cursor());
                 if (earlier != null) {
                     earlier.close();
@@ -150,8 +169,16 @@ final class ChangesCommand implements Callable<Integer> {
         }
     }
 
-    private void print(Snapshot later, long since, Scan scan, JsonLinesWriter out) throws IOException {
-        for (Iterator<Change> changes = later.changes(since, scan).iterator(); changes.hasNext(); printed++) {
+    /** Opening a snapshot at a bare timestamp does not show that this cluster issued it. */
+    private static Stream<Change> changes(@Nullable Snapshot earlier, Snapshot later, Scan scan, boolean bare) {
+        if (earlier == null) {
+            return later.changes(Cursor.EMPTY, scan);
+        }
+        return bare ? later.changes(earlier.timestamp(), scan) : later.changes(earlier.cursor(), scan);
+    }
+
+    private void print(Stream<Change> round, JsonLinesWriter out) throws IOException {
+        for (Iterator<Change> changes = round.iterator(); changes.hasNext(); printed++) {
             Change change = changes.next();
             if (change.isDeletion()) {
                 out.writeDeletion(change.key());

@@ -55,7 +55,16 @@ final class RecoveryReports {
                         "node %d is given up: use an empty folder if its machine comes back%n", node));
         if (done.losses().stream().anyMatch(loss -> Groups.isBucket(loss.group()))) {
             System.out.println("any observer may have lost pending notifications: see `lhstore observers backfill`");
+            System.out.println("keys that a sweep deleted or rewound are back as they were, if that was in the period in"
+                    + " doubt or after the backup that fills their bucket: run it again");
         }
+        done.undoneSweeps().forEach(sweep -> System.out.println("may be partly undone: lhstore " + sweep));
+        done.stoppedSweeps()
+                .forEach(sweep -> System.out.println("stopped, so run it again if it is wanted: lhstore " + sweep));
+        done.hold()
+                .ifPresent(hold -> System.out.println("the control group's orders in doubt may be undone: check"
+                        + " `lhstore observers`, `hold list`, `configure` and `status`, and give them again. Old versions"
+                        + " are kept for a day, or until `lhstore hold release " + hold + "`"));
         done.casualties().forEach(RecoveryReports::print);
         System.out.println("no transaction is left undecided");
     }
@@ -80,13 +89,13 @@ final class RecoveryReports {
     }
 
     private static String doubt(Loss loss) {
-        if (!Groups.isBucket(loss.group())) {
-            return loss.group() == Groups.ORACLE ? "no data" : "its last changes of observers, holds and settings";
-        }
-        if (loss.survivor() == 0) {
+        if (loss.group() == Groups.ORACLE) {
+            return "no data";
+        } else if (Groups.isBucket(loss.group()) && loss.survivor() == 0) {
             return "all its keys";
         }
-        return loss.sinceMillis() == 0 ? "any write" : "writes since " + Instant.ofEpochMilli(loss.sinceMillis());
+        String what = loss.group() == Groups.CONTROL ? "order" : "write";
+        return loss.sinceMillis() == 0 ? "any " + what : what + "s since " + Instant.ofEpochMilli(loss.sinceMillis());
     }
 
     static String nodes(List<Integer> ids) {

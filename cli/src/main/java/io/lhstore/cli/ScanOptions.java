@@ -60,6 +60,10 @@ final class ScanOptions {
         return skipUnavailable ? scan.skipUnavailable(gaps) : scan;
     }
 
+    boolean hasGaps() {
+        return !gaps.list().isEmpty();
+    }
+
     void reportGaps() {
         report(gaps.list());
     }

@@ -126,6 +126,10 @@ class ChangesTest {
 
         Cursor foreign = new Cursor(cursor.timestamp(), cursor.generation() + 1);
         cli.run("changes", "--from", foreign.toString()).fails(2, "another cluster");
+        assertThat(cli.run("changes", "--from", cursor.toString(), "--to", cursor.toString())
+                        .ok())
+                .isEmpty();
+        cli.run("changes", "--from", "0", "--to", foreign.toString()).fails(2, "another cluster");
         try (Snapshot later = store.snapshot()) {
             assertThat(later.changes(Cursor.parse(cursor.toString()), Scan.all()))
                     .hasSize(1);

@@ -2,7 +2,12 @@ package io.lhstore.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lhstore.client.SnapshotTooOldException;
+import io.lhstore.client.Cursor;
+import io.lhstore.client.Scan;
+import io.lhstore.client.Snapshot;
 import com.google.protobuf.ByteString;
 import io.lhstore.client.Key;
 import io.lhstore.server.LocalCluster;
@@ -70,11 +75,12 @@ class RecoverCommandTest {
         assertThat(cli.run("status").ok()).contains("a majority is lost", "lhstore recover");
 
         assertThat(cli.run("recover", "--lost", "1,2", "--accept-loss").ok())
-                .contains("6 groups were rebuilt", "backfill");
+                .contains("6 groups were rebuilt", "backfill", "hold release recovery");
         // As if the nodes that were given up had gone on, to a timestamp that the recovered cluster has reached too.
         try (var store = cluster.builder().connect()) {
             cli.run("changes", "--from", store.timestamp() + generation).fails(2, "before a recovery");
         }
+        aBareTimestampMustBeKnownAsThisSides();
         assertThat(cli.run("scan").ok()).isEqualTo(before);
         try (var store = cluster.builder().connect()) {
             store.admin().awaitHealthy();
@@ -82,6 +88,26 @@ class RecoverCommandTest {
         assertThat(cli.run("verify").ok()).contains("200 keys", "0 problems");
         assertThat(cli.run("recover").ok()).contains("no group has lost a majority");
         assertThat(cli.run("recover", "--history").ok()).contains("writes since", "6 groups were rebuilt");
+    }
+
+    private void aBareTimestampMustBeKnownAsThisSides() {
+        long elsewhere;
+        try (var other = cluster.builder().connect()) {
+            elsewhere = other.timestamp();
+        }
+        cli.run("changes", "--from", Long.toString(elsewhere)).fails(2, "cursor");
+        String held = cli.run("hold", "create", "feed", "--for", "1h").ok().strip();
+        cli.run("changes", "--from", held).ok();
+        cli.run("changes", "--from", "0s").ok();
+        try (var store = cluster.builder().connect();
+                Snapshot earlier = store.snapshot();
+                Snapshot later = store.snapshot()) {
+            assertThat(later.changes(earlier.timestamp(), Scan.all())).isEmpty();
+            assertThat(later.changes(new Cursor(elsewhere, later.cursor().generation()), Scan.all()))
+                    .isEmpty();
+            assertThatThrownBy(() -> later.changes(elsewhere, Scan.all()))
+                    .isInstanceOf(SnapshotTooOldException.class);
+        }
     }
 
     @Test
@@ -99,6 +125,10 @@ class RecoverCommandTest {
         assertThat(bare.code()).isEqualTo(1);
         assertThat(bare.out()).contains("none", "all its keys", "had no survivor, and serve no keys");
         assertThat(cli.run("scan", "--timeout", "2s").code()).isEqualTo(3);
+        assertThat(cli.run("changes", "--from", "0", "--skip-unavailable", "--timeout", "2s")
+                        .err())
+                .contains("left out")
+                .doesNotContain("complete", "cursor");
 
         cluster.kill(3);
         cli.run("recover", "--open-empty", "--timeout", "2s").fails(3, "has no leader");

@@ -60,18 +60,17 @@ public interface Snapshot extends AutoCloseable {
      * timestamp must be within the retention time, or held, and after the last restore.
      *
      * @throws IllegalArgumentException if {@code sinceTimestamp} is above this snapshot's
+     * @throws SnapshotTooOldException if the cluster was ever recovered, unless a hold has the timestamp or it is no
+     *     older than this store's first one since. Nodes that were given up may have issued it, so use a cursor
      */
     Stream<Change> changes(long sinceTimestamp, Scan scan);
 
     /**
-     * The same since a saved {@link #cursor}. A timestamp alone is taken to be this cluster's, and a cursor is checked.
+     * The same since a saved {@link #cursor}. Unlike a timestamp alone, it says whose history it is in.
      *
      * @throws SnapshotTooOldException if it is from another cluster, or from before a recovery
      */
-    default Stream<Change> changes(Cursor since, Scan scan) {
-        since.requireHistoryOf(this);
-        return changes(since.timestamp(), scan);
-    }
+    Stream<Change> changes(Cursor since, Scan scan);
 
     @Override
     void close();

@@ -167,6 +167,21 @@ public final class BlockingTransaction implements Transaction {
     @Override
     public Stream<Change> changes(long sinceTimestamp, Scan scan) {
         checkOpen();
+        if (sinceTimestamp > 0 && sinceTimestamp <= timestamp() && !driver.await(engine -> engine.owns(sinceTimestamp))) {
+            throw new SnapshotTooOldException("timestamp " + sinceTimestamp + " is too old, or may be: nodes that a"
+                    + " recovery gave up may have issued it. Give its cursor, or start again from 0");
+        }
+        return changesSince(sinceTimestamp, scan);
+    }
+
+    @Override
+    public Stream<Change> changes(Cursor since, Scan scan) {
+        checkOpen();
+        since.requireHistoryOf(this);
+        return changesSince(since.timestamp(), scan);
+    }
+
+    private Stream<Change> changesSince(long sinceTimestamp, Scan scan) {
         Pager pages = ScanPages.changes(driver, sinceTimestamp, timestamp(), scan, false);
         return Stream.iterate(List.<Response.Entry>of(), Objects::nonNull, page -> {
                     checkOpen();

@@ -47,7 +47,7 @@ public final class Engine {
         this.peers = new Peers(timers, transport, tally);
         this.router = new Router(cluster, peers, options, tally, random.nextInt(1_000_003));
         this.calls = new Calls(timers, peers, router, backoff, tally);
-        this.oracle = new Oracle(timers, calls);
+        this.oracle = new Oracle(timers, calls, cluster);
         this.busyNodes = new BusyNodes(timers, random, router::leaderOf, tally);
         this.renewals = new Renewals(timers, calls, busyNodes);
         this.admission =
@@ -169,6 +169,21 @@ public final class Engine {
     }
 
     /** How many buckets it knows the file to have. */
+    /** Whether a timestamp without its generation can be taken for one of this history. A hold vouches for its own. */
+    public CompletableFuture<Boolean> owns(long timestamp) {
+        if (!router.cluster.mayBeGivenUp(timestamp)) {
+            return CompletableFuture.completedFuture(true);
+        }
+        Request.Builder holds = Request.newBuilder();
+        holds.getAdminBuilder().getHoldBuilder();
+        return call(holds, deadline()).thenApply(answer -> {
+            if (answer.getCode() != Response.Code.OK) {
+                throw failure(answer);
+            }
+            return answer.getHoldsList().stream().anyMatch(hold -> hold.getTimestamp() == timestamp);
+        });
+    }
+
     public int image() {
         return router.image();
     }

@@ -18,6 +18,14 @@ public final class KnownCluster {
     private volatile Lineage lineage = Lineage.getDefaultInstance();
     private volatile Nodes nodes = new Nodes(0, List.of(), List.of());
 
+    /** Of the timestamps that the store was issued: the lowest of this generation, and the highest of all. */
+    private long lowestIssued = Long.MAX_VALUE;
+
+    private long highestIssued;
+
+    /** The highest from earlier generations, whose oracle may have been ahead of this one's. */
+    private long highestEnded;
+
     /** @param seeds the addresses that the user gave */
     public KnownCluster(List<String> seeds) {
         this.seeds = List.copyOf(seeds);
@@ -50,6 +58,10 @@ public final class KnownCluster {
 
     private synchronized void follow(long generation, Lineage itsLineage) {
         if (id == 0 || Lineages.includes(itsLineage, id)) {
+            if (generation != id) {
+                lowestIssued = Long.MAX_VALUE;
+                highestEnded = highestIssued;
+            }
             lineage = itsLineage;
             id = generation;
         }
@@ -58,6 +70,21 @@ public final class KnownCluster {
     /** Whether a recovery has ended that generation. */
     boolean isEarlier(long generation) {
         return !Lineages.after(lineage, generation).isEmpty();
+    }
+
+    synchronized void noteIssued(long generation, long first, long last) {
+        if (generation == id) {
+            lowestIssued = Math.min(lowestIssued, first);
+        } else {
+            // Another engine has learned of a recovery meanwhile.
+            highestEnded = Math.max(highestEnded, last);
+        }
+        highestIssued = Math.max(highestIssued, last);
+    }
+
+    /** Nodes that a recovery gave up go on issuing the same timestamps as the cluster, for other data. */
+    synchronized boolean mayBeGivenUp(long timestamp) {
+        return lineage.getGenerationsCount() > 0 && (timestamp < lowestIssued || timestamp <= highestEnded);
     }
 
     Nodes nodes() {

@@ -26,6 +26,7 @@ final class Oracle {
 
     private final Timers timers;
     private final Calls calls;
+    private final KnownCluster cluster;
     private final Timers.Chore checker;
     private final Map<Call, List<Waiter>> inFlight = new LinkedHashMap<>();
     private final List<Waiter> waiting = new ArrayList<>();
@@ -37,7 +38,8 @@ final class Oracle {
     private long reportedAt;
     private @Nullable Call latest;
 
-    Oracle(Timers timers, Calls calls) {
+    Oracle(Timers timers, Calls calls, KnownCluster cluster) {
+        this.cluster = cluster;
         this.timers = timers;
         this.calls = calls;
         calls.voided.watch(open::values);
@@ -104,6 +106,7 @@ final class Oracle {
             return;
         }
         forget(batch);
+        cluster.noteIssued(calls.cluster(), response.getTimestamp(), response.getTimestamp() + batch.size() - 1);
         for (int i = 0; i < batch.size(); i++) {
             batch.get(i).timestamp.complete(response.getTimestamp() + i);
         }

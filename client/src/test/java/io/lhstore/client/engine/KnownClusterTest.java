@@ -2,6 +2,7 @@ package io.lhstore.client.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.protocol.Lineages;
 import io.lhstore.client.RefusedException;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Response;
@@ -13,6 +14,24 @@ import org.junit.jupiter.api.Test;
 
 class KnownClusterTest {
     private final Script script = new Script();
+
+    @Test
+    void noTimestampOfAnEndedGenerationPassesForALaterOnes() {
+        KnownCluster known = new KnownCluster(List.of());
+        known.accepts(Frame.newBuilder().setCluster(1).build());
+        known.noteIssued(1, 500, 509);
+        assertThat(known.mayBeGivenUp(100)).isFalse();
+
+        known.accepts(Frame.newBuilder()
+                .setCluster(2)
+                .setLineage(Lineages.extend(Lineages.founding(1), 2, List.of(), 3))
+                .build());
+        assertThat(known.mayBeGivenUp(600)).isTrue();
+        known.noteIssued(2, 300, 300);
+        known.noteIssued(1, 510, 519);
+        assertThat(known.mayBeGivenUp(519)).isTrue();
+        assertThat(known.mayBeGivenUp(520)).isFalse();
+    }
 
     @Test
     void aLaterEngineKeepsToTheClusterAndKnowsItsNodes() {
