@@ -54,8 +54,8 @@ class Cluster:
         #: The cluster's id, which each recovery changes. 0 until a node has answered.
         self.generation = 0
         self.earlier_generations: set[int] = set()
-        #: Of the timestamps that the store was issued: the lowest of this generation, the highest of all, and the highest
-        #: from earlier generations, whose oracle may have been ahead of this one's.
+        #: Of the timestamps that the store was issued: the lowest of this generation, the highest of all, and the
+        #: highest from earlier generations, whose oracle may have been ahead of this one's.
         self._lowest_issued = math.inf
         self._highest_issued = self._highest_ended = 0
         #: The timestamp of each open snapshot, by its `id`.
