@@ -1,6 +1,5 @@
 package io.lhstore.cli;
 
-import java.util.stream.Stream;
 import io.lhstore.bench.ClusterOptions;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.cli.text.JsonLinesWriter;
@@ -14,6 +13,7 @@ import io.lhstore.client.UnavailableException;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -123,7 +123,8 @@ final class ChangesCommand implements Callable<Integer> {
     }
 
     private void printOnce(Store store, @Nullable Snapshot earlier, Scan scan, JsonLinesWriter out) throws IOException {
-        try (Snapshot later = to == null ? store.snapshot() : store.snapshotAt(to.moment().timestamp(store))) {
+        try (Snapshot later =
+                to == null ? store.snapshot() : store.snapshotAt(to.moment().timestamp(store))) {
             if (to != null) {
                 to.requireHistoryOf(later);
             }

@@ -55,8 +55,9 @@ final class RecoveryReports {
                         "node %d is given up: use an empty folder if its machine comes back%n", node));
         if (done.losses().stream().anyMatch(loss -> Groups.isBucket(loss.group()))) {
             System.out.println("any observer may have lost pending notifications: see `lhstore observers backfill`");
-            System.out.println("keys that a sweep deleted or rewound are back as they were, if that was in the period in"
-                    + " doubt or after the backup that fills their bucket: run it again");
+            System.out.println(
+                    "keys that a sweep deleted or rewound are back as they were, if that was in the period in"
+                            + " doubt or after the backup that fills their bucket: run it again");
         }
         done.undoneSweeps().forEach(sweep -> System.out.println("may be partly undone: lhstore " + sweep));
         done.stoppedSweeps()

@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lhstore.client.SnapshotTooOldException;
+import com.google.protobuf.ByteString;
 import io.lhstore.client.Cursor;
+import io.lhstore.client.Key;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
-import com.google.protobuf.ByteString;
-import io.lhstore.client.Key;
+import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.server.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -105,8 +105,7 @@ class RecoverCommandTest {
             assertThat(later.changes(earlier.timestamp(), Scan.all())).isEmpty();
             assertThat(later.changes(new Cursor(elsewhere, later.cursor().generation()), Scan.all()))
                     .isEmpty();
-            assertThatThrownBy(() -> later.changes(elsewhere, Scan.all()))
-                    .isInstanceOf(SnapshotTooOldException.class);
+            assertThatThrownBy(() -> later.changes(elsewhere, Scan.all())).isInstanceOf(SnapshotTooOldException.class);
         }
     }
 

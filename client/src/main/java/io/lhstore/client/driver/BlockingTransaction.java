@@ -167,7 +167,9 @@ public final class BlockingTransaction implements Transaction {
     @Override
     public Stream<Change> changes(long sinceTimestamp, Scan scan) {
         checkOpen();
-        if (sinceTimestamp > 0 && sinceTimestamp <= timestamp() && !driver.await(engine -> engine.owns(sinceTimestamp))) {
+        if (sinceTimestamp > 0
+                && sinceTimestamp <= timestamp()
+                && !driver.await(engine -> engine.owns(sinceTimestamp))) {
             throw new SnapshotTooOldException("timestamp " + sinceTimestamp + " is too old, or may be: nodes that a"
                     + " recovery gave up may have issued it. Give its cursor, or start again from 0");
         }

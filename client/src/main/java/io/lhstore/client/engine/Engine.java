@@ -168,7 +168,6 @@ public final class Engine {
         return router.featureLevel();
     }
 
-    /** How many buckets it knows the file to have. */
     /** Whether a timestamp without its generation can be taken for one of this history. A hold vouches for its own. */
     public CompletableFuture<Boolean> owns(long timestamp) {
         if (!router.cluster.mayBeGivenUp(timestamp)) {
@@ -184,6 +183,7 @@ public final class Engine {
         });
     }
 
+    /** How many buckets it knows the file to have. */
     public int image() {
         return router.image();
     }

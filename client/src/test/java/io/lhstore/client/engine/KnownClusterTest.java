@@ -2,8 +2,8 @@ package io.lhstore.client.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lhstore.protocol.Lineages;
 import io.lhstore.client.RefusedException;
+import io.lhstore.protocol.Lineages;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
