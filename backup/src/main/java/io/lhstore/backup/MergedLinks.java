@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -23,7 +24,7 @@ final class MergedLinks implements Closeable {
     private final Tally tally;
     private final List<Cursor> cursors = new ArrayList<>();
     private final PriorityQueue<Cursor> heads =
-            new PriorityQueue<>(Comparator.comparing((Cursor cursor) -> cursor.entry.getKey(), Keys.ORDER)
+            new PriorityQueue<>(Comparator.comparing((Cursor cursor) -> cursor.key, Keys.ORDER)
                     .thenComparingInt(cursor -> cursor.age));
     private boolean begun;
 
@@ -55,9 +56,11 @@ final class MergedLinks implements Closeable {
             }
         }
         for (Cursor first; (first = heads.poll()) != null; ) {
-            Response.Entry entry = first.entry;
-            while (!heads.isEmpty() && heads.element().entry.getKey().equals(entry.getKey())) {
-                heads.remove().advance();
+            Response.Entry entry = first.take();
+            while (!heads.isEmpty() && heads.element().key.equals(entry.getKey())) {
+                Cursor older = heads.remove();
+                older.take();
+                older.advance();
             }
             first.advance();
             if (!entry.getDeleted()) {
@@ -86,13 +89,18 @@ final class MergedLinks implements Closeable {
         @Nullable
         PartReader file;
 
-        Response.Entry entry = Response.Entry.getDefaultInstance();
+        /** The value stays in the file until its turn, since each link may have a large one. */
+        ByteString key = ByteString.EMPTY;
 
         Cursor(int age, Archive archive, Iterator<Errand.Read> files, BiConsumer<Errand.Read, ByteString> notices) {
             this.age = age;
             this.archive = archive;
             this.files = files;
             this.notices = notices;
+        }
+
+        Response.Entry take() throws IOException {
+            return Objects.requireNonNull(file).rest();
         }
 
         /** It joins the heads again, unless it is at its end. */
@@ -102,9 +110,9 @@ final class MergedLinks implements Closeable {
                     Errand.Read read = files.next();
                     file = PartReader.verified(archive, read, tally, notice -> notices.accept(read, notice));
                 }
-                Response.Entry next = file.next();
+                ByteString next = file.nextKey();
                 if (next != null) {
-                    entry = next;
+                    key = next;
                     heads.add(this);
                     return;
                 }

@@ -15,6 +15,7 @@ import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.PartLabel;
 import io.lhstore.protocol.wire.Response;
+import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -42,8 +43,10 @@ final class PartReader implements Closeable {
     /** The CRC-32C of any bytes that end with their own, lowest byte first. */
     private static final long CRC_RESIDUE = 0x48674bc7;
 
-    private static final int BUFFER_BYTES = 64 << 10;
+    private static final int BUFFER_BYTES = 8 << 10;
+    private static final int CHECK_BUFFER_BYTES = 64 << 10;
     private static final int KEYS_PER_REPORT = 256;
+    private static final String GARBLED = "is cut short or garbled";
     private static final ExtensionRegistryLite NONE = ExtensionRegistryLite.getEmptyRegistry();
 
     private final Archive archive;
@@ -54,6 +57,11 @@ final class PartReader implements Closeable {
     private final CRC32C crc = new CRC32C();
     private @Nullable CodedInputStream fields;
     private @Nullable MappingIterator<Map<String, String>> lines;
+
+    /** The entry whose key has been read. */
+    private final Response.Entry.Builder begun = Response.Entry.newBuilder();
+
+    private int outerLimit;
     private long keys;
     private long keysWritten = -1;
 
@@ -79,7 +87,7 @@ final class PartReader implements Closeable {
     static void check(Archive archive, Errand.Read read, Tally tally) throws IOException {
         MessageDigest digest = Contents.digest("SHA-256");
         try (PartReader reader =
-                new PartReader(archive, read, new DigestInputStream(archive.read(read.getFile()), digest), _ -> {})) {
+                new PartReader(archive, read, new BufferedInputStream(new DigestInputStream(archive.read(read.getFile()), digest), CHECK_BUFFER_BYTES), _ -> {})) {
             DamagedBackupException flaw = null;
             try {
                 reader.count(tally);
@@ -111,16 +119,42 @@ final class PartReader implements Closeable {
 
     /** The entries are in key order, with values as nodes store them. Null at the end. */
     Response.@Nullable Entry next() throws IOException {
+        return nextKey() == null ? null : rest();
+    }
+
+    /** Reads the next entry as far as its key. {@link #rest} must follow, unless this gives null. */
+    @Nullable
+    ByteString nextKey() throws IOException {
         try {
-            Response.Entry entry = PartFile.isFormat1(read.getFile()) ? nextLine() : nextField();
-            keys += entry == null ? 0 : 1;
-            return entry;
+            if (!(PartFile.isFormat1(read.getFile()) ? nextLine() : nextField())) {
+                return null;
+            }
+            keys++;
+            return begun.getKey();
         } catch (InvalidProtocolBufferException | JsonProcessingException | ZipException | EOFException e) {
-            throw damaged("is cut short or garbled");
+            throw damaged(GARBLED);
         }
     }
 
-    private Response.@Nullable Entry nextField() throws IOException {
+    Response.Entry rest() throws IOException {
+        CodedInputStream in = fields;
+        if (in != null) {
+            try {
+                begun.mergeFrom(in, NONE);
+            } catch (InvalidProtocolBufferException e) {
+                throw damaged(GARBLED);
+            }
+            if (in.getBytesUntilLimit() != 0) {
+                throw damaged(GARBLED);
+            }
+            in.popLimit(outerLimit);
+        }
+        Response.Entry entry = begun.build();
+        begun.clear();
+        return entry;
+    }
+
+    private boolean nextField() throws IOException {
         CodedInputStream in = fields;
         if (in == null) {
             in = CodedInputStream.newInstance(new CheckedInputStream(file, crc), BUFFER_BYTES);
@@ -135,7 +169,12 @@ final class PartReader implements Closeable {
             in.resetSizeCounter();
             switch (WireFormat.getTagFieldNumber(tag)) {
                 case PartFile.ENTRY -> {
-                    return in.readMessage(Response.Entry.parser(), NONE);
+                    outerLimit = in.pushLimit(in.readRawVarint32());
+                    if (WireFormat.getTagFieldNumber(in.readTag()) != Response.Entry.KEY_FIELD_NUMBER) {
+                        throw damaged(GARBLED);
+                    }
+                    begun.setKey(in.readBytes());
+                    return true;
                 }
                 case PartFile.NOTICE -> notices.accept(in.readBytes());
                 case PartFile.GAP -> gaps.add(in.readMessage(KeyGap.parser(), NONE));
@@ -147,22 +186,21 @@ final class PartReader implements Closeable {
         if (read.hasLabel() && (keysWritten != keys || crc.getValue() != CRC_RESIDUE)) {
             throw damaged("is not as it was written");
         }
-        return null;
+        return false;
     }
 
-    private Response.@Nullable Entry nextLine() throws IOException {
+    private boolean nextLine() throws IOException {
         if (lines == null) {
             lines = Contents.JSON.readerForMapOf(String.class).readValues(new GZIPInputStream(file, BUFFER_BYTES));
         }
         if (!lines.hasNextValue()) {
-            return null;
+            return false;
         }
         Map<String, String> line = lines.nextValue();
         try {
-            return Response.Entry.newBuilder()
-                    .setKey(Keys.encode(field(line, "row"), field(line, "column")))
-                    .setValue(ValueCodec.pack(ByteString.copyFrom(field(line, "value"))))
-                    .build();
+            begun.setKey(Keys.encode(field(line, "row"), field(line, "column")))
+                    .setValue(ValueCodec.pack(ByteString.copyFrom(field(line, "value"))));
+            return true;
         } catch (IllegalArgumentException e) {
             throw damaged("has a line that is not a key");
         }

@@ -3,23 +3,25 @@ package io.lhstore.backup;
 import java.io.IOException;
 import java.io.InputStream;
 import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Objects;
 import java.util.PrimitiveIterator;
-import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
  * A file's bytes, none of which is handed out before it is verified. A first pass checks the file's SHA-256 and notes a
- * CRC of each block. The second holds each block back until it has that CRC.
+ * CRC at the end of each block. The second holds each block back until it has that CRC. A restore has hundreds open, so
+ * the blocks grow with the file, and take about as much memory as the CRCs.
  */
 final class VerifiedStream extends InputStream {
-    private static final int BLOCK_BYTES = 128 << 10;
+    private static final int LEAST_BLOCK_BYTES = 8 << 10;
 
     private final Archive archive;
     private final String file;
     private final PrimitiveIterator.OfInt crcs;
-    private final byte[] block = new byte[BLOCK_BYTES];
+    private final CRC32C crc = new CRC32C();
+    private byte[] block = new byte[LEAST_BLOCK_BYTES];
     private final InputStream in;
     private int position;
     private int limit;
@@ -30,18 +32,28 @@ final class VerifiedStream extends InputStream {
         this.archive = archive;
         this.file = file;
         MessageDigest digest = Contents.digest("SHA-256");
-        IntStream.Builder noted = IntStream.builder();
+        int[] noted = new int[block.length / Integer.BYTES];
+        int blocks = 0;
         try (InputStream first = archive.read(file)) {
-            for (int length; (length = first.readNBytes(block, 0, BLOCK_BYTES)) > 0; ) {
+            for (int length; (length = first.readNBytes(block, 0, block.length)) > 0; ) {
                 digest.update(block, 0, length);
-                noted.add(crc(block, length));
+                noted[blocks++] = crcAfter(length);
+                if (blocks == noted.length) {
+                    blocks /= 2;
+                    noted = Arrays.copyOf(noted, 2 * noted.length);
+                    for (int i = 0; i < blocks; i++) {
+                        noted[i] = noted[2 * i + 1];
+                    }
+                    block = new byte[2 * block.length];
+                }
                 tally.add(0, 0);
             }
         }
+        crc.reset();
         if (!HexFormat.of().formatHex(digest.digest()).equalsIgnoreCase(sha256)) {
             throw new DamagedBackupException(archive, file, "does not match " + Contents.SUMS);
         }
-        crcs = noted.build().iterator();
+        crcs = Arrays.stream(Arrays.copyOf(noted, blocks)).iterator();
         in = archive.read(file);
     }
 
@@ -72,8 +84,8 @@ final class VerifiedStream extends InputStream {
     /** Whether a byte is left. A parser may swallow the refusal, so it is repeated. */
     private boolean fill() throws IOException {
         if (!changed && position == limit && crcs.hasNext()) {
-            int length = in.readNBytes(block, 0, BLOCK_BYTES);
-            changed = crc(block, length) != crcs.nextInt();
+            int length = in.readNBytes(block, 0, block.length);
+            changed = crcAfter(length) != crcs.nextInt();
             position = 0;
             limit = length;
         }
@@ -83,9 +95,9 @@ final class VerifiedStream extends InputStream {
         return position < limit;
     }
 
-    private static int crc(byte[] bytes, int length) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, 0, length);
+    /** Of all the bytes so far, so that two blocks can become one. */
+    private int crcAfter(int length) {
+        crc.update(block, 0, length);
         return (int) crc.getValue();
     }
 }

@@ -12,10 +12,14 @@ import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.PartLabel;
 import io.lhstore.protocol.wire.Response;
 import java.io.ByteArrayOutputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +41,7 @@ class ChainTest {
 
     private final Map<ByteString, Response.Entry> live = new TreeMap<>(Keys.ORDER);
     private Random random = new Random(0);
+    private ByteString padding = ByteString.EMPTY;
     private long timestamp;
 
     @ParameterizedTest
@@ -61,6 +66,71 @@ class ChainTest {
             }
         }
         assertThat(loaded).isNotEmpty().isEqualTo(List.copyOf(live.values()));
+    }
+
+    @Test
+    void aMergeHoldsOneValueAndLittleOfEachLink() throws IOException {
+        int links = 20;
+        padding = ByteString.copyFrom(new byte[256 << 10]);
+        for (int link = 0; link < links; link++) {
+            save("link" + link, link == 0 ? null : "link" + (link - 1), 1, 4, List.of());
+        }
+        Chain chain = read("link" + (links - 1));
+        Contents.Part part = chain.largest().contents().parts().getFirst();
+        List<CountedStream> streams = new ArrayList<>();
+        try (MergedLinks entries = new MergedLinks(
+                chain.filesFor(part, List.of(Range.ALL)), url -> counting(url, streams), new Tally(), (_, _) -> {})) {
+            assertThat(entries.next()).isEqualTo(live.values().iterator().next());
+
+            assertThat(streams.stream()
+                            .filter(stream -> !stream.closed)
+                            .mapToLong(stream -> stream.bytes)
+                            .sum())
+                    .isLessThan(3L * padding.size() + links * (32L << 10));
+        }
+    }
+
+    private static Archive counting(String url, List<CountedStream> streams) {
+        return (Archive) Proxy.newProxyInstance(
+                Archive.class.getClassLoader(), new Class<?>[] {Archive.class}, (_, _, arguments) -> {
+                    streams.add(new CountedStream(Archive.at(url).read((String) arguments[0])));
+                    return streams.getLast();
+                });
+    }
+
+    private static final class CountedStream extends FilterInputStream {
+        long bytes;
+        boolean closed;
+
+        CountedStream(InputStream in) {
+            super(in);
+        }
+
+        @Override
+        public int read(byte[] into, int offset, int length) throws IOException {
+            int count = super.read(into, offset, length);
+            bytes += Math.max(count, 0);
+            return count;
+        }
+
+        @Override
+        public void close() throws IOException {
+            closed = true;
+            super.close();
+        }
+    }
+
+    @Test
+    void aFileWhoseBlocksHaveGrownIsReadWhole() throws IOException {
+        for (int size : new int[] {(16 << 20) - 1, 16 << 20, (16 << 20) + 9000}) {
+            byte[] bytes = new byte[size];
+            random.nextBytes(bytes);
+            Files.write(folder.resolve("large"), bytes);
+            try (InputStream in =
+                    new VerifiedStream(new FolderArchive(folder), "large", Contents.sha256(bytes), new Tally())) {
+                assertThat(Arrays.mismatch(in.readAllBytes(), bytes)).isEqualTo(-1);
+            }
+        }
     }
 
     @Test
@@ -160,7 +230,7 @@ class ChainTest {
             } else {
                 live.put(
                         key,
-                        entry.setValue(ByteString.copyFromUtf8(timestamp + "/" + i))
+                        entry.setValue(ByteString.copyFromUtf8(timestamp + "/" + i).concat(padding))
                                 .build());
             }
             changes.put(key, entry.build());

@@ -19,10 +19,6 @@ public final class Pager {
 
     private static final int PAGE_KEYS = 4096;
 
-    // Rows are hashed, so after a small page the next ones are small too, and more of them fit in the same memory.
-    private static final int SMALL_PAGE_BYTES = 32 << 10;
-    private static final int SMALL_PAGES_AHEAD = 256;
-
     interface Pages {
         CompletableFuture<Page> fetch(ByteString prefix, ByteString from, int limit);
     }
@@ -34,7 +30,6 @@ public final class Pager {
     private final ByteString from;
     private final boolean sparse;
     private final Deque<Cursor> cursors = new ArrayDeque<>();
-    private int ahead = PREFIXES_AHEAD;
 
     /** The prefixes are in key order. Keys before {@code from} are left out. */
     Pager(Pages pages, List<ByteString> prefixes, ByteString from) {
@@ -55,6 +50,11 @@ public final class Pager {
 
     /** With values as they are stored. A page may be empty, and null is the end. */
     public @Nullable List<Response.Entry> next() {
+        return next(PREFIXES_AHEAD);
+    }
+
+    /** The same, with at most so many pages fetched or under way. */
+    public @Nullable List<Response.Entry> next(int ahead) {
         while (cursors.size() < ahead && prefixes.hasNext()) {
             ByteString prefix = prefixes.next();
             cursors.add(
@@ -73,17 +73,7 @@ public final class Pager {
         if (following != null) {
             cursors.addFirst(following);
         }
-        if (sparse) {
-            ahead = isSmall(fetched) ? Math.min(2 * ahead, SMALL_PAGES_AHEAD) : PREFIXES_AHEAD;
-        }
         return fetched.entries();
-    }
-
-    private static boolean isSmall(Page page) {
-        return page.entries().stream()
-                        .mapToInt(Response.Entry::getSerializedSize)
-                        .sum()
-                < SMALL_PAGE_BYTES;
     }
 
     /** A request is routed by a whole position, so a shorter prefix is padded. */

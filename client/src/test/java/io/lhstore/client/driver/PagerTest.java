@@ -1,0 +1,38 @@
+package io.lhstore.client.driver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.client.engine.Page;
+import io.lhstore.protocol.Keys;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class PagerTest {
+    private int held;
+
+    @Test
+    void emptyPagesSayNothingOfTheSizeOfTheNextOnes() {
+        assertThat(mostHeld(pager())).isLessThanOrEqualTo(16);
+    }
+
+    private Pager pager() {
+        return Pager.sparse(
+                (prefix, from, limit) -> {
+                    held++;
+                    return CompletableFuture.completedFuture(new Page(List.of(), ByteString.EMPTY));
+                },
+                LongStream.range(0, 1024).mapToObj(Keys::startOf).iterator(),
+                ByteString.EMPTY);
+    }
+
+    private int mostHeld(Pager pager) {
+        int most = 0;
+        while (pager.next() != null) {
+            most = Math.max(most, held--);
+        }
+        return most;
+    }
+}
