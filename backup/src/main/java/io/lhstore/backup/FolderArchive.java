@@ -95,8 +95,10 @@ record FolderArchive(Path folder) implements Archive {
         try {
             Files.createLink(file, partial);
         } catch (FileSystemException e) {
-            // The name is taken, which the move finds too, or the file system has no links, as exFAT hasn't.
-            Files.move(partial, file);
+            if (Files.exists(file)) {
+                throw new FileAlreadyExistsException(file.toString());
+            }
+            LinklessClaim.publish(partial, file);
         }
     }
 
@@ -104,7 +106,7 @@ record FolderArchive(Path folder) implements Archive {
     public void finish() throws IOException {
         for (String name : list()) {
             if (name.endsWith(Durable.PARTIAL)) {
-                Files.deleteIfExists(folder.resolve(name));
+                LinklessClaim.remove(folder.resolve(name));
             }
         }
         Durable.sync(folder.resolve(".."));
