@@ -27,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's share in backups and restores. Each errand has a thread, for as long as somebody keeps asking about it. */
 public final class NodeErrands {
-    private static final long ABANDONED_NANOS = TimeUnit.SECONDS.toNanos(10);
-
     /** Each holds up to 20 MiB. */
     private static final int MOST_PARTS = 6;
 
@@ -39,7 +37,6 @@ public final class NodeErrands {
     private final ThreadFactory threads;
     private final Map<Long, Running> errands = new HashMap<>();
     private final Map<Try, Thread> carriers = new HashMap<>();
-    private final Crew crew = new Nodes();
 
     /** By their timeout in milliseconds. That of 0 has the default one, and stays open. */
     private final Map<Long, Store> stores = new ConcurrentHashMap<>();
@@ -54,6 +51,11 @@ public final class NodeErrands {
     /** Starts the errand unless it has been started, and says how far it is. It never blocks. */
     public synchronized Response.Builder ask(Errand errand) {
         Running running = errands.get(errand.getId());
+        if (running != null && !running.lease.renew()) {
+            running.abandon();
+            errands.remove(errand.getId());
+            running = null;
+        }
         if (running == null) {
             if (isPart(errand)
                     && errands.values().stream()
@@ -66,9 +68,8 @@ public final class NodeErrands {
             }
             running = new Running(errand);
             errands.put(errand.getId(), running);
-            threads.newThread(running).start();
+            running.thread.start();
         }
-        running.askedAt = System.nanoTime();
         Response end = running.end;
         return end != null ? end.toBuilder() : Response.newBuilder().setErrand(running.tally.state());
     }
@@ -79,7 +80,7 @@ public final class NodeErrands {
         carriers.computeIfAbsent(new Try(job.getRound(), job.getTries(), job.getRestore()), _ -> {
             Thread thread = threads.newThread(() -> {
                 try {
-                    new Carrier(store().admin().restores(), job, new RestoreWork(crew), _ -> {}).run();
+                    new Carrier(store().admin().restores(), job, new RestoreWork(new Nodes(() -> {})), _ -> {}).run();
                 } catch (StoreException e) {
                     // The control group can't be reached. This node is told again if it is still the one.
                 }
@@ -92,9 +93,9 @@ public final class NodeErrands {
     /** Call about once a second. */
     public synchronized void sweep() {
         errands.values().removeIf(running -> {
-            boolean abandoned = System.nanoTime() - running.askedAt > ABANDONED_NANOS;
+            boolean abandoned = running.lease.hasEnded();
             if (abandoned) {
-                running.tally.abandon();
+                running.abandon();
             }
             return abandoned;
         });
@@ -124,18 +125,27 @@ public final class NodeErrands {
     private final class Running implements Runnable {
         final Errand errand;
         final Tally tally = new Tally();
-        long askedAt;
+        final Lease lease = new Lease(System::nanoTime);
+        final Thread thread = threads.newThread(this);
         volatile @Nullable Response end;
 
         Running(Errand errand) {
             this.errand = errand;
         }
 
+        void abandon() {
+            if (isPart(errand) && errand.getUrl().startsWith("s3:")) {
+                // A request may be tried again for minutes.
+                thread.interrupt();
+            }
+            tally.abandon();
+        }
+
         @Override
         public void run() {
             try {
                 end = Response.newBuilder()
-                        .setErrand(Errands.run(errand, store(errand.getTimeoutMillis()), crew, tally))
+                        .setErrand(Errands.run(errand, store(errand.getTimeoutMillis()), new Nodes(lease::awaitAsking), tally))
                         .build();
             } catch (NoSuchFileException e) {
                 end = refusal(
@@ -167,6 +177,12 @@ public final class NodeErrands {
     }
 
     private final class Nodes implements Crew {
+        private final Runnable beforeAsking;
+
+        Nodes(Runnable beforeAsking) {
+            this.beforeAsking = beforeAsking;
+        }
+
         @Override
         public Roll roll() {
             Layout layout = store().admin().copying().layout();
@@ -185,7 +201,8 @@ public final class NodeErrands {
         @Override
         public ErrandState run(String worker, Errand part, Consumer<ErrandState> progress)
                 throws Copying.SilentNodeException {
-            return store().admin().copying().run(worker, part, progress);
+            beforeAsking.run();
+            return store().admin().copying().run(worker, part, progress.andThen(_ -> beforeAsking.run()));
         }
     }
 }

@@ -222,6 +222,8 @@ final class S3Archive implements Archive {
 
         /** It is only tidying, and so is not waited for long. */
         void abort(Exception cause) {
+            // The interrupt that ended the upload would end this request too.
+            var _ = Thread.interrupted();
             try {
                 if (id != null) {
                     ask(s3 -> s3.abortMultipartUpload(abort -> abort.bucket(bucket)
