@@ -6,14 +6,14 @@ import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Holds;
 import io.lhstore.client.admin.Holds.Hold;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * The holds of one backup. While it runs, one keeps its snapshot. After it, one keeps the records of deletions for the
+ * The holds of one backup. While it runs, they keep its snapshot and the deletions since its parent. After it,
+ * one keeps the records of deletions for the
  * next link of its chain. A backup is as good without them, as it is with a client's certificate, in a cluster that is
  * being upgraded, or with no control group: then it can't outlive its director, and no link may be able to follow it.
  */
@@ -48,11 +48,9 @@ final class BackupHolds {
         }
         Parent parent = plan.parent();
         try {
-            if (parent != null
-                    && find(CHAIN + parent.backup())
-                            .filter(hold -> hold.until().isAfter(Instant.now().plus(RESUMABLE)))
-                            .isEmpty()) {
-                holds.keepDeletions(CHAIN + parent.backup(), parent.timestamp(), RESUMABLE);
+            if (parent != null) {
+                // Another link may take the chain's hold over meanwhile.
+                holds.keepDeletions(sinceName(), parent.timestamp(), RESUMABLE);
             }
         } catch (RefusedException | UnavailableException e) {
             // If the records are gone, the buckets say so.
@@ -92,6 +90,9 @@ final class BackupHolds {
             Optional<Hold> chain = find(chainName());
             holds.release(snapshotName());
             Parent parent = plan.parent();
+            if (parent != null) {
+                holds.release(sinceName());
+            }
             // The parent's hold covers this backup too, so it stays if that has none.
             if (parent != null && (endsChain || chain.isPresent())) {
                 holds.release(CHAIN + parent.backup());
@@ -108,7 +109,11 @@ final class BackupHolds {
     }
 
     private String snapshotName() {
-        return "backup-" + plan.timestamp();
+        return "backup-" + HexFormat.of().toHexDigits(plan.job());
+    }
+
+    private String sinceName() {
+        return snapshotName() + "-since";
     }
 
     private String chainName() {

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -26,6 +27,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +73,7 @@ record Contents(
 
     private static final int FORMAT = 3;
     private static final String MANIFEST = "manifest.json";
+    private static final String LATER_MANIFEST = "manifest\\.\\p{XDigit}{16}\\.json";
     private static final HexFormat HEX = HexFormat.of();
 
     static Contents of(Plan plan, List<KeyGap> gaps, List<Part> parts) {
@@ -91,10 +94,14 @@ record Contents(
     static Contents read(Archive archive) throws IOException {
         Set<String> files = archive.list();
         SortedMap<String, String> sums = readSums(archive, files);
-        String expected = sums.remove(MANIFEST);
-        byte[] text = expected == null ? new byte[0] : archive.readAll(MANIFEST);
+        String manifest = sums.keySet().stream()
+                .filter(name -> name.matches(LATER_MANIFEST))
+                .findFirst()
+                .orElse(MANIFEST);
+        String expected = sums.remove(manifest);
+        byte[] text = expected == null ? new byte[0] : archive.readAll(manifest);
         if (!sha256(text).equals(expected)) {
-            throw new DamagedBackupException(archive, MANIFEST, "does not match " + SUMS);
+            throw new DamagedBackupException(archive, manifest, "does not match " + SUMS);
         }
         List<Part> listed = sums.entrySet().stream()
                 .filter(sum -> sum.getKey().matches(PartFile.ANY_NAME))
@@ -228,25 +235,42 @@ record Contents(
     }
 
     /**
-     * Finishes the backup. Two directors may get here, each with files of its own. The first manifest stands, and
-     * either of them completes it, so a finished backup never changes.
+     * Finishes the backup. Two directors may get here, each with files of its own, and the first SHA256SUMS stands. No
+     * file is replaced, so a finished backup never changes. An earlier manifest with other files is not adopted, since
+     * one of those may have been damaged since.
      *
      * @return the contents that stand
      */
     Contents seal(Archive archive) throws IOException {
         byte[] text = manifest();
-        Contents first = this;
-        if (!archive.claim(MANIFEST, text)) {
-            text = archive.readAll(MANIFEST);
-            first = parse(archive, text, List.of(), Set.of());
-            if (first.backup != backup) {
-                throw new IllegalArgumentException(archive + " is not empty: it has another backup's manifest");
+        String name = MANIFEST;
+        if (!archive.claim(name, text)) {
+            byte[] earlier = archive.readAll(name);
+            if (!Arrays.equals(earlier, text)) {
+                requireOwn(archive, earlier);
+                name = "manifest.%016x.json".formatted(ThreadLocalRandom.current().nextLong());
+                archive.write(name, out -> out.write(text));
             }
         }
-        byte[] sums = (lines(first.parts) + sha256(text) + "  " + MANIFEST + "\n").getBytes(ISO_8859_1);
-        archive.claim(SUMS, sums);
+        boolean first = archive.claim(SUMS, (lines(parts) + sha256(text) + "  " + name + "\n").getBytes(ISO_8859_1));
         archive.finish();
-        return first;
+        Contents standing = first ? this : read(archive);
+        standing.requireOf(backup, archive);
+        return standing;
+    }
+
+    private void requireOwn(Archive archive, byte[] manifest) throws IOException {
+        try {
+            parse(archive, manifest, List.of(), Set.of()).requireOf(backup, archive);
+        } catch (DamagedBackupException e) {
+            // The plan says whose place it is.
+        }
+    }
+
+    private void requireOf(long id, Archive archive) {
+        if (backup != id) {
+            throw new IllegalArgumentException(archive + " is not empty: it has another backup's manifest");
+        }
     }
 
     private byte[] manifest() throws JsonProcessingException {

@@ -21,9 +21,13 @@ import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Copies one hash range, or its changes, to a file. Values pass as they are stored, without being unpacked. */
 final class PartSaver {
+    /** A page may have 2 MiB, and a node saves several parts at once. */
+    private static final int PAGES_AHEAD = 4;
+
     private final Store store;
     private final Archive archive;
     private final Errand.Save save;
@@ -73,9 +77,13 @@ final class PartSaver {
                 ? copying.changes(since, save.getTimestamp(), scan, false)
                 : copying.pages(save.getTimestamp(), skipUnavailable ? scan.skipUnavailable(gaps) : scan);
         MessageDigest digest = Contents.digest("SHA-256");
-        archive.write(save.getFile(), out -> {
+        // A director that wakes from a pause gives its order again, and the file of the first run may be listed by now.
+        String name = save.hasLabel()
+                ? PartFile.name(save.getLabel(), ThreadLocalRandom.current().nextInt())
+                : save.getFile();
+        archive.write(name, out -> {
             PartFile file = new PartFile(new DigestOutputStream(out, digest), save.hasLabel() ? save.getLabel() : null);
-            for (List<Response.Entry> entries; (entries = pages.next()) != null; ) {
+            for (List<Response.Entry> entries; (entries = pages.next(PAGES_AHEAD)) != null; ) {
                 long bytes = 0;
                 for (Response.Entry entry : entries) {
                     file.write(
@@ -91,7 +99,7 @@ final class PartSaver {
             tally.update(state -> state.addAllGaps(leftOut));
         });
         tally.update(
-                state -> state.setFile(save.getFile()).setSha256(HexFormat.of().formatHex(digest.digest())));
+                state -> state.setFile(name).setSha256(HexFormat.of().formatHex(digest.digest())));
     }
 
     /** Returns false if some were skipped, which makes the whole part a gap. */
@@ -122,7 +130,7 @@ final class PartSaver {
                 .rowPrefix(backfill.getRowPrefix().toByteArray())
                 .columnPrefix(backfill.getColumnPrefix().toByteArray());
         Pager pages = store.admin().copying().changes(0, save.getTimestamp(), scan, true);
-        for (List<Response.Entry> entries; (entries = pages.next()) != null; ) {
+        for (List<Response.Entry> entries; (entries = pages.next(PAGES_AHEAD)) != null; ) {
             for (Response.Entry entry : entries) {
                 if (entry.getCommit() < backfill.getWrittenBefore()) {
                     file.writeNotice(Notices.notice(backfill.getObserver(), entry.getKey()));
