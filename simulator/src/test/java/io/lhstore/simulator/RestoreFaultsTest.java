@@ -321,6 +321,24 @@ class RestoreFaultsTest extends Script {
     }
 
     @Test
+    void aDrainedNodeThatIsSwitchedOffDoesNotCarryIt() {
+        start(5, 4);
+        Host drained = cluster.host(1);
+        drain(drained);
+        seconds(20);
+        drained.crash();
+        SavedKeys backup = SavedKeys.of("backup", 200, 10);
+        Restorer restorer = new Restorer(cluster, history);
+        restorer.restore(backup, backup.plan(), false, 0, () -> {});
+
+        reach(job -> job.getState() == State.DONE);
+
+        world.await(Simulation.PATIENCE, restorer::unfinished);
+        backup.values().forEach((key, value) -> assertThat(get(key)).isEqualTo(value));
+        drained.start();
+    }
+
+    @Test
     void anotherNodeCarriesItOnWhenTheCarrierDiesAndTheControlLeaderChanges() {
         start(5, 4);
         SavedKeys backup = SavedKeys.of("backup", 200, 10);

@@ -32,14 +32,16 @@ final class Jobs {
     private static final int ORDERS_LEVEL = 4;
 
     private final Layout layout;
+    private final Roster roster;
     private final RestorePhases restore;
     private final SweepPasses sweep;
     private final List<ClusterJob.Builder> jobs = new ArrayList<>();
     private final List<ClusterJob> retired = new ArrayList<>();
 
-    Jobs(Layout layout, ObserverCatalog catalog, SweepPasses sweep) {
+    Jobs(Layout layout, Roster roster, ObserverCatalog catalog, SweepPasses sweep) {
         this.sweep = sweep;
         this.layout = layout;
+        this.roster = roster;
         restore = new RestorePhases(layout, catalog);
         layout.jobs().forEach(job -> jobs.add(job.toBuilder()));
     }
@@ -219,14 +221,16 @@ final class Jobs {
 
     private int carrierAfter(int node) {
         List<Integer> able = layout.members().stream()
-                .filter(Jobs::mayCarry)
+                .filter(this::mayCarry)
                 .map(Member::getId)
                 .toList();
         return able.stream().filter(id -> id > node).findFirst().orElse(able.isEmpty() ? 0 : able.getFirst());
     }
 
-    private static boolean mayCarry(@Nullable Member member) {
+    /** The table calls a draining node so, whether it lives or not. */
+    private boolean mayCarry(@Nullable Member member) {
         return member != null
+                && roster.get(member.getId()).live
                 && member.getRole() == Member.Role.ANY
                 && (member.getState() == Member.State.UP || member.getState() == Member.State.DRAINING);
     }
