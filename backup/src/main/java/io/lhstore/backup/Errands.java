@@ -8,6 +8,7 @@ import io.lhstore.protocol.wire.ErrandState;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.concurrent.ExecutionException;
 
 /** Does an errand of any kind in this process, to its end. */
 final class Errands {
@@ -54,6 +55,15 @@ final class Errands {
                 || failure instanceof IllegalArgumentException
                 || failure instanceof RefusedException
                 || failure instanceof SnapshotTooOldException;
+    }
+
+    /** What another thread's work threw, for the caller to throw. */
+    static IOException failureOf(ExecutionException failure) {
+        return switch (failure.getCause()) {
+            case IOException cause -> cause;
+            case RuntimeException cause -> throw cause;
+            case null, default -> throw new IllegalStateException(failure);
+        };
     }
 
     static String explain(Throwable failure) {

@@ -58,11 +58,7 @@ public final class LocalBackups implements Crew {
         } catch (InterruptedException e) {
             throw new InterruptedIOException();
         } catch (ExecutionException e) {
-            switch (e.getCause()) {
-                case IOException cause -> throw cause;
-                case RuntimeException cause -> throw cause;
-                case null, default -> throw new IllegalStateException(e);
-            }
+            throw Errands.failureOf(e);
         } finally {
             tally.abandon();
         }

@@ -7,6 +7,7 @@ import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.ErrandState;
+import io.lhstore.protocol.wire.JobProgress;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.RestorePlan;
@@ -35,6 +36,7 @@ public final class NodeErrands {
     private final String address;
     private final Supplier<Store.Builder> client;
     private final ThreadFactory threads;
+    private final FolderWatch watch;
     private final Map<Long, Running> errands = new HashMap<>();
     private final Map<Try, Thread> carriers = new HashMap<>();
 
@@ -46,6 +48,7 @@ public final class NodeErrands {
         this.address = address;
         this.client = client;
         this.threads = threads;
+        watch = new FolderWatch(threads);
     }
 
     /** Starts the errand unless it has been started, and says how far it is. It never blocks. */
@@ -80,7 +83,7 @@ public final class NodeErrands {
         carriers.computeIfAbsent(new Try(job.getRound(), job.getTries(), job.getRestore()), _ -> {
             Thread thread = threads.newThread(() -> {
                 try {
-                    new Carrier(store().admin().restores(), job, new RestoreWork(new Nodes(() -> {})), _ -> {}).run();
+                    new Carrier(store().admin().restores(), job, new WatchedWork(new RestoreWork(new Nodes(() -> {}))), _ -> {}).run();
                 } catch (StoreException e) {
                     // The control group can't be reached. This node is told again if it is still the one.
                 }
@@ -144,13 +147,16 @@ public final class NodeErrands {
         @Override
         public void run() {
             try {
-                end = Response.newBuilder()
-                        .setErrand(Errands.run(errand, store(errand.getTimeoutMillis()), new Nodes(lease::awaitAsking), tally))
-                        .build();
+                Crew crew = new Nodes(lease::awaitAsking);
+                ErrandState done = watch.run(
+                        errand.getUrl(),
+                        tally,
+                        () -> Errands.run(errand, store(errand.getTimeoutMillis()), crew, tally));
+                end = Response.newBuilder().setErrand(done).build();
             } catch (NoSuchFileException e) {
                 end = refusal(
                         e.getMessage() + ": no such file or folder at " + address + ", and every node must see it");
-            } catch (PlaceRefusedException | AccessDeniedException e) {
+            } catch (PlaceRefusedException | AccessDeniedException | FolderWatch.StuckException e) {
                 end = trouble(Errands.explain(e), true);
             } catch (IOException | RuntimeException | Error e) {
                 String cause = Errands.explain(e);
@@ -173,6 +179,27 @@ public final class NodeErrands {
                     .setCode(Response.Code.INVALID)
                     .setDetail(reason)
                     .build();
+        }
+    }
+
+    private final class WatchedWork implements Carrier.Work {
+        private final Carrier.Work work;
+
+        WatchedWork(Carrier.Work work) {
+            this.work = work;
+        }
+
+        @Override
+        public void run(ClusterJob job, Tally tally) throws IOException {
+            watch.run(job.getRestore().getUrl(), tally, () -> {
+                work.run(job, tally);
+                return job;
+            });
+        }
+
+        @Override
+        public JobProgress.Builder progress(ErrandState state) {
+            return work.progress(state);
         }
     }
 

@@ -1,0 +1,47 @@
+package io.lhstore.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class FolderWatchTest {
+    private static final String URL = "file:///mount/backup";
+
+    @Test
+    void workInAFolderThatHangsIsGivenUpAndNoMoreIsBegun() {
+        CompletableFuture<String> mount = new CompletableFuture<>();
+        FolderWatch watch = new FolderWatch(Thread::new, Duration.ofMillis(100), _ -> mount.join());
+        Tally tally = new Tally();
+        AtomicBoolean begun = new AtomicBoolean();
+        try {
+            assertThatThrownBy(() -> watch.run(URL, tally, mount::get)).hasMessageContaining("check its mount");
+            assertThatThrownBy(() -> tally.add(1, 1)).isInstanceOf(CancellationException.class);
+            assertThatThrownBy(() -> watch.run(URL, new Tally(), () -> begun.getAndSet(true)))
+                    .isInstanceOf(FolderWatch.StuckException.class);
+            assertThat(begun).isFalse();
+        } finally {
+            mount.complete("back");
+        }
+    }
+
+    @Test
+    void workThatStandsStillGoesOnWhileTheFolderAnswers() throws IOException {
+        CountDownLatch probes = new CountDownLatch(2);
+        FolderWatch watch = new FolderWatch(Thread::new, Duration.ofSeconds(15), _ -> probes.countDown());
+
+        assertThat(watch.run(URL, new Tally(), () -> {
+                    probes.await();
+                    return "synced";
+                }))
+                .isEqualTo("synced");
+    }
+}
