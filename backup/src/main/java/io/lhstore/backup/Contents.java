@@ -248,7 +248,8 @@ record Contents(
             byte[] earlier = archive.readAll(name);
             if (!Arrays.equals(earlier, text)) {
                 requireOwn(archive, earlier);
-                name = "manifest.%016x.json".formatted(ThreadLocalRandom.current().nextLong());
+                name = "manifest.%016x.json"
+                        .formatted(ThreadLocalRandom.current().nextLong());
                 archive.write(name, out -> out.write(text));
             }
         }

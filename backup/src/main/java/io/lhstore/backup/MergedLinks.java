@@ -23,9 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class MergedLinks implements Closeable {
     private final Tally tally;
     private final List<Cursor> cursors = new ArrayList<>();
-    private final PriorityQueue<Cursor> heads =
-            new PriorityQueue<>(Comparator.comparing((Cursor cursor) -> cursor.key, Keys.ORDER)
-                    .thenComparingInt(cursor -> cursor.age));
+    private final PriorityQueue<Cursor> heads = new PriorityQueue<>(
+            Comparator.comparing((Cursor cursor) -> cursor.key, Keys.ORDER).thenComparingInt(cursor -> cursor.age));
     private boolean begun;
 
     /**

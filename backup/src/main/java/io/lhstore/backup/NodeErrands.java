@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +82,12 @@ public final class NodeErrands {
         carriers.computeIfAbsent(new Try(job.getRound(), job.getTries(), job.getRestore()), _ -> {
             Thread thread = threads.newThread(() -> {
                 try {
-                    new Carrier(store().admin().restores(), job, new WatchedWork(new RestoreWork(new Nodes(() -> {}))), _ -> {}).run();
+                    new Carrier(
+                                    store().admin().restores(),
+                                    job,
+                                    new WatchedWork(new RestoreWork(new Nodes(() -> {}))),
+                                    _ -> {})
+                            .run();
                 } catch (StoreException e) {
                     // The control group can't be reached. This node is told again if it is still the one.
                 }

@@ -86,8 +86,12 @@ final class PartReader implements Closeable {
     /** Reads it for nothing but the errand's result: the file's name, checksum, keys, bytes and gaps. */
     static void check(Archive archive, Errand.Read read, Tally tally) throws IOException {
         MessageDigest digest = Contents.digest("SHA-256");
-        try (PartReader reader =
-                new PartReader(archive, read, new BufferedInputStream(new DigestInputStream(archive.read(read.getFile()), digest), CHECK_BUFFER_BYTES), _ -> {})) {
+        try (PartReader reader = new PartReader(
+                archive,
+                read,
+                new BufferedInputStream(
+                        new DigestInputStream(archive.read(read.getFile()), digest), CHECK_BUFFER_BYTES),
+                _ -> {})) {
             DamagedBackupException flaw = null;
             try {
                 reader.count(tally);

@@ -98,8 +98,7 @@ final class PartSaver {
             file.finish(leftOut);
             tally.update(state -> state.addAllGaps(leftOut));
         });
-        tally.update(
-                state -> state.setFile(name).setSha256(HexFormat.of().formatHex(digest.digest())));
+        tally.update(state -> state.setFile(name).setSha256(HexFormat.of().formatHex(digest.digest())));
     }
 
     /** Returns false if some were skipped, which makes the whole part a gap. */

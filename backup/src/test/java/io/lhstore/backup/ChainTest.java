@@ -230,7 +230,8 @@ class ChainTest {
             } else {
                 live.put(
                         key,
-                        entry.setValue(ByteString.copyFromUtf8(timestamp + "/" + i).concat(padding))
+                        entry.setValue(ByteString.copyFromUtf8(timestamp + "/" + i)
+                                        .concat(padding))
                                 .build());
             }
             changes.put(key, entry.build());

@@ -83,7 +83,10 @@ class LateBackupWorkTest {
         backups.save(url("resumed"));
         for (int interruption = 0; interruption < 2; interruption++) {
             Path sums = folder.resolve("resumed/SHA256SUMS");
-            Files.write(folder.resolve("resumed", Files.readAllLines(sums).getFirst().split(" +")[1]), new byte[1]);
+            Files.write(
+                    folder.resolve(
+                            "resumed", Files.readAllLines(sums).getFirst().split(" +")[1]),
+                    new byte[1]);
             Files.delete(sums);
 
             backups.resuming(true).save(url("resumed"));

@@ -87,7 +87,8 @@ public final class Controller {
         catalog = new ObserverCatalog(layout);
         Horizons horizons = new Horizons(
                 layout, safePoint::fence, () -> plan.allMeasured() || now >= settings.get(Setting.DOWN_MILLIS));
-        jobs = new Jobs(layout, roster, catalog, new SweepPasses(layout, catalog, horizons, () -> now, clock::wallMillis));
+        jobs = new Jobs(
+                layout, roster, catalog, new SweepPasses(layout, catalog, horizons, () -> now, clock::wallMillis));
         retirement = new Retirement(plan, roster);
         slowNodes = new SlowNodes(roster, settings);
         reconfiguration = new Reconfiguration(layout.parameters());
