@@ -48,6 +48,7 @@ final class RestoreErrand {
     }
 
     void run() throws IOException {
+        store.admin().copying().layoutFor(errand);
         List<Range> ranges = Restorations.ranges(plan);
         List<KeyGap> gaps = contents.gaps().stream()
                 .filter(gap -> ranges.stream().anyMatch(new Range(gap.getFirst(), gap.getLast())::overlaps))
@@ -112,7 +113,6 @@ final class RestoreErrand {
     }
 
     private ClusterJob begin() {
-        store.admin().copying().layoutFor(errand);
         ClusterJob last = restores.newest().orElse(null);
         if (last != null && last.getCommand() == errand.getId()) {
             // This node has taken over from another, and must not begin again what was abandoned meanwhile.

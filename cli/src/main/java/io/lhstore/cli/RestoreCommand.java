@@ -47,10 +47,13 @@ final class RestoreCommand extends CopyCommand {
             return super.call();
         }
         try (Store store = connect()) {
-            System.err.println(
-                    store.admin().restores().abandon()
-                            ? "the restore is abandoned, and all that it had loaded is gone"
-                            : "no restore is under way, so nothing was changed");
+            if (store.admin().restores().abandon()) {
+                System.err.println("the restore is abandoned, and all that it had loaded is gone");
+            } else if (store.admin().restores().abandonOld()) {
+                System.err.println("the restore of 0.2.0 is abandoned. The keys that it had loaded stay, and are served");
+            } else {
+                System.err.println("no restore is under way, so nothing was changed");
+            }
             return Exit.DONE;
         }
     }

@@ -152,6 +152,10 @@ public final class Layout {
         return FeatureLevel.of(header.getFeatureLevel());
     }
 
+    public Table.RestoreMark restoreMark() {
+        return header.getRestoreMark();
+    }
+
     public ObserverSet observers() {
         return header.getObservers();
     }

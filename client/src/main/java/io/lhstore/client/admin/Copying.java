@@ -69,20 +69,22 @@ public final class Copying {
         return cluster.survey(Cluster.BRIEF).layout();
     }
 
-    /** Throws a {@link RefusedException} while the cluster has a node that can't run errands. */
-    public Layout upgradedLayout() {
-        return layoutOfLevel(Operation.ERRAND.featureLevel());
-    }
-
     /** Throws a {@link RefusedException} while the cluster has a node that must not take part in the errand. */
     public Layout layoutFor(Errand errand) {
         if (errand.hasRestore() && !errand.getRestore().getOnlyCheck()) {
             return layoutOfLevel(READING_LEVEL);
         }
+        if (errand.getRestore().getRangesCount() > 0) {
+            // The check before a recovery, after which only the nodes that answer are left.
+            Survey survey = cluster.survey(Cluster.BRIEF);
+            if (survey.infos().stream().anyMatch(info -> info.getMember().getFeatureLevel() < READING_LEVEL)) {
+                throw new RefusedException(FeatureLevel.advice(READING_LEVEL));
+            }
+            return survey.layout();
+        }
         // A director of level 2 would take a full backup in place of an incremental one.
-        return errand.getBackup().getSince().isEmpty()
-                ? upgradedLayout()
-                : layoutOfLevel(Operation.CHANGES.featureLevel());
+        return layoutOfLevel(
+                (errand.getBackup().getSince().isEmpty() ? Operation.ERRAND : Operation.CHANGES).featureLevel());
     }
 
     /** It waits for a level that is about to rise. */

@@ -4,6 +4,7 @@ import io.lhstore.client.RefusedException;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.driver.BlockingTransaction;
 import io.lhstore.client.driver.Driver;
+import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.HoldOrder;
 import io.lhstore.protocol.wire.Request;
@@ -105,11 +106,12 @@ public final class Holds {
     }
 
     private List<Hold> order(HoldOrder.Builder order) {
-        // A node of an earlier release would take the order for another.
-        if (driver.await(engine -> CompletableFuture.completedFuture(engine.featureLevel())) < 2) {
-            new Copying(driver, cluster).upgradedLayout();
-        }
         AdminRequest.Builder request = AdminRequest.newBuilder().setHold(order);
+        // A node of an earlier release would take the order for another.
+        int level = Operation.of(Request.newBuilder().setAdmin(request)).featureLevel();
+        if (driver.await(engine -> CompletableFuture.completedFuture(engine.featureLevel())) < level) {
+            new Copying(driver, cluster).layoutOfLevel(level);
+        }
         Response answer = order.getName().isEmpty()
                 ? Driver.join(cluster.ask(null, Request.newBuilder().setAdmin(request)))
                 : cluster.order(request).response();

@@ -1,9 +1,12 @@
 package io.lhstore.client.admin;
 
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.Restorations;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.JobProgress;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -24,7 +27,24 @@ final class RestoreReport {
             problems.add(name(awaiting) + " lost the data, and no key there is served. Fill it with `lhstore recover"
                     + " --accept-loss --backup PLACE`, or give it up with `lhstore recover --open-empty`.");
         }
+        Table.RestoreMark mark = survey.layout().restoreMark();
+        if (mark == Table.RestoreMark.PRESENT) {
+            problems.add("a restore of 0.2.0 is unfinished, so no key is served. Restore the backup into a new cluster."
+                    + " Or have the keys that are here served as they are, with `lhstore restore --abandon`.");
+        } else if (mark == Table.RestoreMark.UNREAD && isUpgraded(survey)) {
+            problems.add("the upgrade is ending: the cluster has yet to make sure that no restore was left unfinished.");
+        }
         return problems;
+    }
+
+    private static boolean isUpgraded(Survey survey) {
+        long members = survey.layout().members().stream()
+                .filter(member -> member.getState() != Member.State.REMOVED)
+                .count();
+        return survey.infos().stream()
+                        .filter(info -> info.getMember().getFeatureLevel() >= ReservedRows.RESTORE_MARK_LEVEL)
+                        .count()
+                >= members;
     }
 
     private static String describe(ClusterJob job) {

@@ -2,9 +2,11 @@ package io.lhstore.client.admin;
 
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.UnavailableException;
+import io.lhstore.client.driver.Driver;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RangeSet;
+import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.Restorations;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
@@ -12,7 +14,10 @@ import io.lhstore.protocol.wire.ErrandState;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.Placement;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.RestorePlan;
+import io.lhstore.protocol.wire.Table;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
@@ -104,6 +109,36 @@ public final class Restores {
             throw new RefusedException("the restore had loaded everything, and has ended");
         }
         return true;
+    }
+
+    /**
+     * Gives up a restore that 0.2.0 left unfinished. Its keys can't be told from those written since, so all stay, and are
+     * served again. Returns false if there is none.
+     */
+    public boolean abandonOld() {
+        if (cluster.confirmedLayout().restoreMark() != Table.RestoreMark.PRESENT) {
+            return false;
+        }
+        Request.Builder mark =
+                Request.newBuilder().setKey(ReservedRows.RESTORE_MARK).setTimestamp(timestamp());
+        ask(mark.setPrewrite(Request.Prewrite.newBuilder().setPrimary(mark.getKey())));
+        ask(mark.setCommit(Request.Commit.newBuilder().setCommit(timestamp())));
+        return cluster.patiently(() -> {
+            if (cluster.confirmedLayout().restoreMark() == Table.RestoreMark.PRESENT) {
+                throw new UnavailableException("the restore is given up, but the cluster has yet to notice");
+            }
+            return true;
+        });
+    }
+
+    private long timestamp() {
+        return ask(Request.newBuilder()
+                        .setTimestamps(Request.Timestamps.newBuilder().setCount(1)))
+                .getTimestamp();
+    }
+
+    private Response ask(Request.Builder request) {
+        return Driver.join(cluster.ask(null, request));
     }
 
     /** Has the cluster record the job, or joins the same one if that runs. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Store;
+import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.ErrandState;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Member;
@@ -75,6 +76,25 @@ class OldNodesTest {
     void aRestoreIsRefusedBeforeAnyNodeHearsOfIt(int old) {
         try (Store store = cluster(old, 4)) {
             assertThatThrownBy(() -> store.admin().backups().restore(PLACE))
+                    .isInstanceOf(RefusedException.class)
+                    .hasMessageContaining(ADVICE);
+            assertThat(ordered).isEmpty();
+        }
+    }
+
+    @Test
+    void aRefillThatWouldBeRefusedIsRefusedBeforeTheRecovery() {
+        try (Store store = cluster(3, 4)) {
+            assertThatThrownBy(() -> store.admin().backups().checkRefill(PLACE, List.of(Range.ALL)))
+                    .isInstanceOf(RefusedException.class)
+                    .hasMessageContaining(ADVICE);
+        }
+    }
+
+    @Test
+    void aHoldOfDeletionsReachesNoNodeThatWouldHoldEverything() {
+        try (Store store = cluster(2)) {
+            assertThatThrownBy(() -> store.admin().holds().keepDeletions("h", 2, Duration.ofHours(1)))
                     .isInstanceOf(RefusedException.class)
                     .hasMessageContaining(ADVICE);
             assertThat(ordered).isEmpty();

@@ -124,6 +124,11 @@ public final class Bucket implements Machine {
         return doubt;
     }
 
+    /** Whether 0.2.0 rebuilt it, which set no horizon, and nothing has ever been loaded or written here. */
+    public boolean isLeftEmpty() {
+        return doubt != 0 && newest == 0 && locks.isEmpty() && availability.horizon() == 0 && !availability.isClosed();
+    }
+
     /** No lock that started below this exists, or ever will, but for those whose primaries that table excuses. */
     public long clean(Layout table) {
         if (clean < fence && locks.values().stream().allMatch(lock -> lock.getStart() >= fence)) {

@@ -28,6 +28,7 @@ public final class ControlService implements Service {
     private final Controller controller;
     private final Crews crews;
     private final RecoveryJob recovery;
+    private final OldRestore oldRestore;
     private final long id;
     private final OrderDesk desk;
     private boolean changing;
@@ -40,6 +41,7 @@ public final class ControlService implements Service {
         desk = new OrderDesk(layout, archives, controller, tenure);
         crews = new Crews(context.now());
         recovery = new RecoveryJob(layout, tenure);
+        oldRestore = new OldRestore(layout, tenure.context().questions::add);
         id = context.random.nextLong() | 1;
     }
 
@@ -92,6 +94,7 @@ public final class ControlService implements Service {
 
     @Override
     public void tick() {
+        oldRestore.tick(context.now());
         controller.holds.expire(controller.clock.steadyMillis(), context.clock.wall());
         controller.jobs.review(tenure.context().questions::add);
         if (changing) {
@@ -116,6 +119,9 @@ public final class ControlService implements Service {
         Table change = controller.nextChange(context.now());
         Archive archive = controller.hasDraftedAll() ? desk.draft() : Archive.getDefaultInstance();
         RecoveryPlan plan = recovery.nextChange(change);
+        if (change != null || oldRestore.mark() != layout.restoreMark()) {
+            change = toAmend(change).setRestoreMark(oldRestore.mark()).build();
+        }
         if (plan != null) {
             change = toAmend(change).setRecovery(plan).build();
         }

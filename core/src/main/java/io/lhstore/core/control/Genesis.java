@@ -4,6 +4,7 @@ import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Parameters;
@@ -45,6 +46,9 @@ public final class Genesis {
                 .setParameters(parameters)
                 .setFeatureLevel(Roster.commonLevel(init.getMembersList().stream()))
                 .addAllMembers(init.getMembersList());
+        if (table.getFeatureLevel() >= ReservedRows.RESTORE_MARK_LEVEL) {
+            table.setRestoreMark(Table.RestoreMark.ABSENT);
+        }
 
         List<NodeLoad> system = SystemGroups.choose(roster.all(), List.of(roster.get(1)), List.of());
         table.addPlacements(placement(Groups.CONTROL, system).setVersion(1));

@@ -46,7 +46,7 @@ public final class BucketService implements Service {
         context = tenure.context();
         isNoted = shared.isNoted;
         cells = new Cells(bucket, tenure, shared.writes);
-        gate = new Gate(number, bucket.availability(), context);
+        gate = new Gate(bucket, context);
         lease = new Lease(bucket, tenure, cells.proposals, shared.oracle);
         marks = new ReadMarks(shared.reads, lease);
         jobs = new BucketJobs(bucket, tenure, shared.dispatcher, shared.oracle, command -> {

@@ -1,24 +1,30 @@
 package io.lhstore.core.txn;
 
 import io.lhstore.core.bucket.Availability;
+import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Operation;
+import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.protocol.wire.RestoreStep;
+import io.lhstore.protocol.wire.Table;
 
 /** Refuses the reads and prewrites that a bucket's rows can't answer for. What ends a transaction always passes. */
 final class Gate {
-    private final int bucket;
+    /** Until then, older leaders would serve such a bucket anyway, and no refill could end its wait. */
+    private static final int LEFT_EMPTY_LEVEL = 4;
+
+    private final Bucket bucket;
     private final Availability availability;
     private final Context context;
     private boolean shut;
 
-    Gate(int bucket, Availability availability, Context context) {
+    Gate(Bucket bucket, Context context) {
         this.bucket = bucket;
-        this.availability = availability;
+        availability = bucket.availability();
         this.context = context;
     }
 
@@ -31,9 +37,21 @@ final class Gate {
         return shut;
     }
 
+    /** Whether it may have lost its data in a recovery of 0.2.0, and has yet to log that it awaits them. */
+    boolean isLeftEmpty() {
+        return bucket.isLeftEmpty() && context.layout.featureLevel() >= LEFT_EMPTY_LEVEL;
+    }
+
+    private boolean isHalfRestored() {
+        return context.layout.restoreMark() == Table.RestoreMark.PRESENT;
+    }
+
     /** If true, the call has been answered. */
     boolean refuses(Call call) {
-        boolean closed = shut || availability.isClosed();
+        boolean closed = shut
+                || availability.isClosed()
+                || isLeftEmpty()
+                || (isHalfRestored() && !call.request().getKey().equals(ReservedRows.RESTORE_MARK));
         if (!closed && availability.horizon() == 0) {
             return false;
         }
@@ -44,7 +62,7 @@ final class Gate {
         // A writer that is shut out here may hold a lock elsewhere, which a restore waits for. So its locks must
         // expire.
         if (closed && (reads || request.hasPrewrite() || request.hasRenew())) {
-            call.reply(Code.RETRY, Groups.name(bucket) + reason());
+            call.reply(Code.RETRY, Groups.name(bucket.number()) + reason());
             return true;
         }
         // A turn's timestamp is only its place in a queue.
@@ -52,6 +70,9 @@ final class Gate {
     }
 
     private String reason() {
+        if (isHalfRestored()) {
+            return " serves no keys, since a restore of 0.2.0 is unfinished: see `lhstore status`";
+        }
         return shut || availability.step().getKind() == RestoreStep.Kind.CLOSED
                 ? " serves no keys until its restore is whole: `lhstore status` shows how far that is"
                 : " has lost its data: fill it with `lhstore recover --accept-loss --backup PLACE`, or open it with"

@@ -55,11 +55,18 @@ final class Restoring {
 
     boolean isIdle() {
         ClusterJob job = job();
-        return !gate.isShut() && (job == null || due(job) == Kind.NONE);
+        return !gate.isShut() && !gate.isLeftEmpty() && (job == null || due(job) == Kind.NONE);
     }
 
     /** Proposes the next step, if it can be taken. Returns whether the tenure must end. */
     boolean step() {
+        if (gate.isLeftEmpty() && cells.all().isEmpty()) {
+            cells.proposals.add(
+                    new BucketCommand.Step(
+                            availability.step().toBuilder().setLost(true).build()),
+                    null);
+            return true;
+        }
         ClusterJob job = job();
         Kind kind = job == null ? Kind.NONE : due(job);
         if (job == null || kind == Kind.NONE) {
