@@ -50,7 +50,8 @@ final class RestoreCommand extends CopyCommand {
             if (store.admin().restores().abandon()) {
                 System.err.println("the restore is abandoned, and all that it had loaded is gone");
             } else if (store.admin().restores().abandonOld()) {
-                System.err.println("the restore of 0.2.0 is abandoned. The keys that it had loaded stay, and are served");
+                System.err.println(
+                        "the restore of 0.2.0 is abandoned. The keys that it had loaded stay, and are served");
             } else {
                 System.err.println("no restore is under way, so nothing was changed");
             }

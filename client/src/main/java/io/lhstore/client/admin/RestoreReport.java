@@ -32,7 +32,8 @@ final class RestoreReport {
             problems.add("a restore of 0.2.0 is unfinished, so no key is served. Restore the backup into a new cluster."
                     + " Or have the keys that are here served as they are, with `lhstore restore --abandon`.");
         } else if (mark == Table.RestoreMark.UNREAD && isUpgraded(survey)) {
-            problems.add("the upgrade is ending: the cluster has yet to make sure that no restore was left unfinished.");
+            problems.add(
+                    "the upgrade is ending: the cluster has yet to make sure that no restore was left unfinished.");
         }
         return problems;
     }
