@@ -23,7 +23,7 @@ cluster's snapshot at that time. Nothing in the number tells them apart, and ref
 
 ## Test
 
-`RecoverCommandTest.emptiedDisksMakeTheClusterWaitUntilItIsRecoveredWhole`, for the command and for Java.
+`RecoverCommandTest.emptiedDisksMakeTheClusterWaitUntilItIsRecoveredWhole`, for the command and for Java. Without the check, the command said "0 changed, complete".
 
 ## Cost
 
