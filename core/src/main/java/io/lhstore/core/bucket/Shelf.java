@@ -139,9 +139,11 @@ public final class Shelf {
         rows.change(written(new Shelved(notice, commit, commit, serial)));
     }
 
-    /** A restore begins or ends. */
+    /** A restore begins or ends. A step that an older release may have applied must leave no trace. */
     void stepRestore() {
-        serial++;
+        if (isInUse()) {
+            serial++;
+        }
     }
 
     /** Leaves it in the snapshots up to {@code end}. */
