@@ -13,6 +13,8 @@ the [manual](../README.md#manual) describes the product.
 - [Clean-up beside a bucket that has no quorum](clean-up-beside-a-lost-bucket.md)
 - [Changes between two snapshots: an index of rows, and holds that keep only deletions](changes.md)
 - [Observers: where notifications live, and how work finds a worker](observers.md)
+- [The shelf: notifications beyond memory, as rows](shelf.md)
+- [The memory that locks take](lock-memory.md)
 
 ## Replication
 
@@ -29,6 +31,7 @@ the [manual](../README.md#manual) describes the product.
 
 ## Placement and membership
 
+- [Orders that take effect once](orders.md)
 - [Control: edit a table, and let each group carry out its own entry](control.md)
 - [The balancer: a ring for peers, and moves that must lower a sum of squares](balancer.md)
 - [Leaders by headroom](headroom.md). Partly superseded by falling-behind.md.
@@ -56,6 +59,7 @@ the [manual](../README.md#manual) describes the product.
 
 ## Storage
 
+- [Where the log ends](log-end.md)
 - [The layout of versions: stamps, a stage, and a value log](storage-layout.md)
 - [Halving what storage costs a commit](storage-cost.md)
 - [Storage for a real server's share](storage-at-size.md)
@@ -103,6 +107,8 @@ the [manual](../README.md#manual) describes the product.
 - [Tests on real processes](tests-on-real-processes.md)
 - [The load generator and its checks](load-generator.md)
 - [What the experiments found](experiments.md)
+- [The bugs that aimed tests found in 0.3.0, a file for each](bugs/)
+- [What their fixes cost](cost-of-the-fixes.md)
 - [Found by reading the node against the promises](bugs.md)
 
 ## Designs that lost

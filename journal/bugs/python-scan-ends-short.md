@@ -12,4 +12,4 @@ store's thread, so an interrupt of the caller loses none.
 
 **Test.** `python/tests/test_listings.py`, where every other page fails or is cancelled. Without the fix each listing ended empty.
 
-**Cost.** The iterators no longer have a generator's `close` and `aclose`, which the manual never named.
+**Cost.** None. The first form of the fix lost a generator's `close`: see [listing-has-no-close](listing-has-no-close.md).

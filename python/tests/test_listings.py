@@ -75,3 +75,19 @@ def test_a_reserved_row_is_refused_at_once(store, reserved):
             tx.put(reserved, "column", b"value")
         with pytest.raises(ValueError, match="reserved"):
             tx.delete(reserved, "column")
+
+
+def test_a_listing_can_be_closed_as_a_generator_can(cluster, store, row):
+    fill(store, row)
+    with store.snapshot() as snapshot:
+        with contextlib.closing(snapshot.list(row)) as entries:
+            next(entries)
+        assert list(entries) == []
+
+    async def read():
+        async with lhstore.aio.connect(cluster.addresses, timeout=120) as other, other.snapshot() as snapshot:
+            async with contextlib.aclosing(snapshot.list(row)) as entries:
+                await anext(entries)
+            return [entry async for entry in entries]
+
+    assert asyncio.run(read()) == []

@@ -50,6 +50,14 @@ class Listing(Generic[T]):
             raise end
         return self._ready.popleft()
 
+    def close(self) -> None:
+        """Drops the rest."""
+        self._fetched_all = True
+        self._ready.clear()
+
+    async def aclose(self) -> None:
+        self.close()
+
     def __aiter__(self) -> Self:
         return self
 
@@ -63,6 +71,9 @@ class BlockingListing(Generic[T]):
     def __init__(self, listing: Listing[T], run: Callable[[Callable[[], Awaitable[None]]], None]) -> None:
         self._listing = listing
         self._run = run
+
+    def close(self) -> None:
+        self._listing.close()
 
     def __iter__(self) -> Self:
         return self

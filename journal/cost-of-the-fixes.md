@@ -1,0 +1,19 @@
+# What the fixes of 0.4.0 cost
+
+Release 0.3.0 (e2ab588) against 0525d30, alternately and three times each, on one 32-core AMD EPYC virtual machine that ran nothing else.
+Each run had a new cluster of three nodes of 4 GiB on one disk, with the generator beside them. No answer was wrong.
+
+```sh
+bin/lhstore cluster up --dir c --nodes 3 --memory 4GiB
+bin/lhstore bench crawl --pages 100000 --concurrency 256 --seconds 15
+bin/lhstore bench crawl --pages 100000 --rate 500 --seconds 8
+```
+
+| | 0.3.0 | with the fixes | medians |
+|---|---|---|---|
+| commits a second, 256 at once | 23,320; 25,300; 25,284 | 24,078; 23,565; 22,264 | 0.93 |
+| p99 there, in ms | 21.5; 18.4; 18.3 | 18.8; 19.8; 21.2 | 1.08 |
+| p50 at 500 a second, in ms | 3.04; 3.15; 3.60 | 3.90; 3.73; 4.74 | 1.24 |
+
+The ranges of the first two rows overlap, and those of the last do not. The likely cause is the [second sync](log-end.md) of each batch, but the fixes were not timed one by one.
+On a disk with slower syncs it will cost more. Observers with a large backlog, backups and orders were not timed.
