@@ -129,7 +129,7 @@ final class RestoreErrand {
                 .setCommand(errand.getId())
                 .setAttended(attended)
                 .setRestore(plan)
-                .build());
+                .build(), errand.getRestore().getFirstJob());
     }
 
     private static boolean isRunning(@Nullable ClusterJob job) {

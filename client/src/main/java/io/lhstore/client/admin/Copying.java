@@ -187,6 +187,11 @@ public final class Copying {
         Errand timed = errand.hasBackup()
                 ? errand.toBuilder().setTimeoutMillis(driver.timeoutMillis()).build()
                 : errand;
+        if (errand.hasRestore() && !errand.getRestore().getOnlyCheck()) {
+            // An old cluster is refused for its level, and not for the question that follows.
+            layoutFor(errand);
+            timed = new Restores(cluster).dated(errand);
+        }
         // No director is of an earlier release than one whose files it may find.
         int level = errand.getResume() ? READING_LEVEL : 0;
         Map<String, String> unfit = new TreeMap<>();

@@ -10,6 +10,7 @@ import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.Restorations;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
+import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.ErrandState;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.KeyGap;
@@ -143,9 +144,32 @@ public final class Restores {
 
     /** Has the cluster record the job, or joins the same one if that runs. */
     public ClusterJob submit(ClusterJob wanted) {
+        return submit(wanted, 0);
+    }
+
+    /** Marks the errand of a restore, so that a node which gets round to it late can't undo an {@link #abandon}. */
+    public Errand dated(Errand errand) {
+        ClusterJob last = newest().orElse(ClusterJob.getDefaultInstance());
+        boolean joinable = last.hasRestore()
+                && last.getState() == State.RUNNING
+                && last.getRestore().getPhase() != RestorePlan.Phase.UNDOING;
+        return errand.toBuilder()
+                .setRestore(errand.getRestore().toBuilder().setFirstJob(last.getId() + (joinable ? 0 : 1)))
+                .build();
+    }
+
+    /** @param firstJob as {@link #dated} has set it, or 0 */
+    public ClusterJob submit(ClusterJob wanted, long firstJob) {
         List<ClusterJob> all = order(JobOrder.newBuilder());
         while (true) {
             ClusterJob running = Restorations.running(all);
+            ClusterJob last = Restorations.newest(all);
+            if (running == null && firstJob != 0 && last != null && last.getId() >= firstJob) {
+                if (!Restorations.isSame(last.getRestore(), wanted.getRestore())) {
+                    throw new RefusedException("another restore has ended since this one was asked for");
+                }
+                return last;
+            }
             if (running != null) {
                 ClusterJob joined = order(running, JobOrder.newBuilder().setJoin(wanted));
                 if (Restorations.isSame(joined.getRestore(), wanted.getRestore())
