@@ -84,7 +84,8 @@ final class PartSaver {
         archive.write(name, out -> {
             PartFile file = new PartFile(new DigestOutputStream(out, digest), save.hasLabel() ? save.getLabel() : null);
             // Each page of a bucket that is skipped waits out the timeout, so more of those must wait together.
-            for (List<Response.Entry> entries; (entries = skipUnavailable ? pages.next() : pages.next(PAGES_AHEAD)) != null; ) {
+            for (List<Response.Entry> entries;
+                    (entries = skipUnavailable ? pages.next() : pages.next(PAGES_AHEAD)) != null; ) {
                 long bytes = 0;
                 for (Response.Entry entry : entries) {
                     file.write(

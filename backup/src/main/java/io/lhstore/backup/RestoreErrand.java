@@ -125,11 +125,13 @@ final class RestoreErrand {
                 throw new IllegalArgumentException(Restorations.occupied(plan));
             }
         }
-        return restores.submit(ClusterJob.newBuilder()
-                .setCommand(errand.getId())
-                .setAttended(attended)
-                .setRestore(plan)
-                .build(), errand.getRestore().getFirstJob());
+        return restores.submit(
+                ClusterJob.newBuilder()
+                        .setCommand(errand.getId())
+                        .setAttended(attended)
+                        .setRestore(plan)
+                        .build(),
+                errand.getRestore().getFirstJob());
     }
 
     private static boolean isRunning(@Nullable ClusterJob job) {

@@ -42,7 +42,8 @@ class LateRestoreTest {
                     .build());
             restores.abandon();
 
-            assertThatThrownBy(() -> copying.run(Copying.workers(copying.layout()).getFirst(), late, _ -> {}))
+            assertThatThrownBy(
+                            () -> copying.run(Copying.workers(copying.layout()).getFirst(), late, _ -> {}))
                     .hasMessageContaining("has ended since this one was asked for");
 
             assertThat(restores.newest().orElseThrow().getId()).isEqualTo(abandoned.getId());

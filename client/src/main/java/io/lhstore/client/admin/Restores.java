@@ -158,7 +158,7 @@ public final class Restores {
                 .build();
     }
 
-    /** @param firstJob as {@link #dated} has set it, or 0 */
+    /** The same, unless a restore has ended from the id on that {@link #dated} has set. */
     public ClusterJob submit(ClusterJob wanted, long firstJob) {
         List<ClusterJob> all = order(JobOrder.newBuilder());
         while (true) {
