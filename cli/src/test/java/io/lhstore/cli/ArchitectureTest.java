@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ArchitectureTest {
     private static final JavaClasses PROGRAM = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .withImportOption(location -> !location.contains("-tests.jar"))
             .importPackages("io.lhstore");
 
     private static final String[] SIMULATED = {"io.lhstore.raft..", "io.lhstore.core..", "io.lhstore.client.engine.."};

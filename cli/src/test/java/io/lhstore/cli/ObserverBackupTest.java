@@ -10,6 +10,7 @@ import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.admin.Sweep;
 import io.lhstore.client.testing.Crashes;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.server.LocalCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,19 +51,8 @@ class ObserverBackupTest {
     void aBackupHasTheKeysThatABackfillHadYetToReach() {
         try (LocalCluster cluster = cluster("first");
                 Store store = cluster.builder().connect()) {
-            write(store);
-            store.observers().define("index", "content");
-            // A live writer's lock holds the backfill back until the backup has its snapshot.
-            CompletableFuture<Void> locked = new CompletableFuture<>();
             CompletableFuture<Boolean> commit = new CompletableFuture<>();
-            Thread.startVirtualThread(() -> {
-                try (Transaction tx = store.begin()) {
-                    KEYS.forEach(tx::delete);
-                    Crashes.stallAtLocks(tx, () -> locked.complete(null) && commit.join());
-                }
-            });
-            locked.join();
-            store.admin().sweeps().start(Sweep.Task.backfill("index"));
+            startHeldBackfill(store, commit);
             CompletableFuture<?> saved = CompletableFuture.runAsync(
                     () -> store.admin().backups().save("file://" + folder.resolve("backup")),
                     Thread::startVirtualThread);
@@ -71,6 +61,41 @@ class ObserverBackupTest {
             saved.join();
         }
         assertAllPendingAfterRestore();
+    }
+
+    @KnownIssue("the pending keys")
+    void aBackupOfASnapshotInsideABackfillThatHasEndedHasTheRestOfIt() {
+        try (LocalCluster cluster = cluster("first");
+                Store store = cluster.builder().connect()) {
+            CompletableFuture<Boolean> commit = new CompletableFuture<>();
+            Sweep backfill = startHeldBackfill(store, commit);
+            await().atMost(Duration.ofMinutes(2))
+                    .until(() -> !store.admin().status().sweeps().isEmpty());
+            try (Snapshot inside = store.snapshot()) {
+                long timestamp = inside.timestamp();
+                commit.complete(false);
+                store.admin().sweeps().await(backfill.id(), _ -> {});
+                await().atMost(Duration.ofMinutes(2))
+                        .until(() -> store.admin().status().sweeps().isEmpty());
+                store.admin().backups().save("file://" + folder.resolve("backup"), timestamp);
+            }
+        }
+        assertAllPendingAfterRestore();
+    }
+
+    /** A live writer's locks hold the backfill back until it is told whether to commit. */
+    private static Sweep startHeldBackfill(Store store, CompletableFuture<Boolean> commit) {
+        write(store);
+        store.observers().define("index", "content");
+        CompletableFuture<Void> locked = new CompletableFuture<>();
+        Thread.startVirtualThread(() -> {
+            try (Transaction tx = store.begin()) {
+                KEYS.forEach(tx::delete);
+                Crashes.stallAtLocks(tx, () -> locked.complete(null) && commit.join());
+            }
+        });
+        locked.join();
+        return store.admin().sweeps().start(Sweep.Task.backfill("index"));
     }
 
     private static void write(Store store) {
@@ -88,6 +113,7 @@ class ObserverBackupTest {
             store.admin().backups().restore("file://" + folder.resolve("backup"));
             try (Snapshot snapshot = store.snapshot()) {
                 assertThat(store.observers().pending(snapshot).map(Observers.Notification::key))
+                        .as("the pending keys")
                         .containsExactlyInAnyOrderElementsOf(KEYS);
             }
         }

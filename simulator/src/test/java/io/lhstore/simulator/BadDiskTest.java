@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.Holdup;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.world.Host;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -146,6 +149,39 @@ class BadDiskTest extends Script {
 
         assertThat(storage.inspect().getCondition().getControlSilent()).isTrue();
         control.forEach(Host::start);
+    }
+
+    @KnownIssue("the disk is called stuck")
+    void aDiskOnWhichScansHangIsNamed() {
+        start(3, 1);
+        put("row/", "value");
+        Host stuck = leader(0);
+        stuck.hang(List.of(Lane.BULK));
+        Request.Builder scan = request("row/", timestamp()).setScan(Request.Scan.getDefaultInstance());
+        assertThat(await(ask(stuck, scan)).getCode()).isEqualTo(Response.Code.RETRY);
+        boolean named = false;
+        for (int second = 0; second < 600 && !named; second++) {
+            seconds(1);
+            named = stuck.inspect().getCondition().getDiskStuck();
+        }
+        stuck.hang(List.of());
+        assertThat(send(scan).getCode()).isEqualTo(Response.Code.OK);
+
+        assertThat(named).as("the disk is called stuck").isTrue();
+    }
+
+    @KnownIssue("what holds up clean-up")
+    void noSnapshotIsBlamedAfterAPowerLoss() {
+        start(3, 1);
+        cluster.hosts().forEach(Host::crash);
+        cluster.hosts().forEach(Host::start);
+        List<String> causes = new ArrayList<>();
+        for (int second = 0; second < 20; second++) {
+            seconds(1);
+            holdups().forEach(holdup -> causes.add(holdup.getCause()));
+        }
+
+        assertThat(causes).as("what holds up clean-up").noneMatch(cause -> cause.contains("snapshot at timestamp 0"));
     }
 
     private void assertWritesAreQuick() {

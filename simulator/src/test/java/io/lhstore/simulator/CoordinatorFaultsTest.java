@@ -9,8 +9,10 @@ import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.Options;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.Coordinated;
+import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.KeyName;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -352,6 +354,38 @@ class CoordinatorFaultsTest extends Script {
 
     private Response thin(int node, Request.Builder request) {
         return await(ask(cluster.hosts().get(node), request));
+    }
+
+    @KnownIssue("the refusals that are counted")
+    void aRefusedThirdForwardOfACoordinatedRequestIsCounted() {
+        relays = 1;
+        start(3, 1);
+        put(PRIMARY, "v");
+        assertThat(countedRefusalsOf(getAt(PRIMARY, timestamp()))).isOne();
+
+        assertThat(countedRefusalsOf(read(timestamp(), PRIMARY)))
+                .as("the refusals that are counted")
+                .isOne();
+    }
+
+    /** The relay's forward reaches a follower as a second one. */
+    private long countedRefusalsOf(Request.Builder request) {
+        Host relay = cluster.hosts().getLast();
+        long before = counter("forwards_refused_third");
+        Hold<Request> forwards = hold(Request.class, Request::hasGet).from(relay.port());
+        Hold<Response> refusals = hold(
+                        Response.class, response -> response.getRoute().getRefusedThird())
+                .to(relay.port());
+        CompletableFuture<Response> answer = ask(relay, request);
+        until("it is forwarded", forwards::hasCaught);
+        forwards.stopCatching();
+        Frame.Builder frame = forwards.caught.getFirst().frame().toBuilder();
+        frame.getRequestsBuilder(0).setForwards(2);
+        cluster.wires.inject(relay.port(), followers(0).getFirst().port(), frame.build());
+        until("it is refused", refusals::hasCaught);
+        refusals.release();
+        await(answer);
+        return counter("forwards_refused_third") - before;
     }
 
     /** Empty for an absent key. */

@@ -5,6 +5,7 @@ import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.client.engine.Options;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.world.Latency;
@@ -161,6 +162,17 @@ class HotRowsTest extends Script {
                 .thenCompose(done -> world.now() < end
                         ? mix(client, worker, round + 1, hot, cold)
                         : CompletableFuture.completedFuture(null));
+    }
+
+    @KnownIssue("the slow function's longest wait")
+    void aFunctionThatOutlastsItsTurnDoesNotStarveAmongFastOnes() {
+        start(3, 2);
+        end = world.now() + 12 * SECOND;
+        increment(2, Options.DEFAULT, 20 * MILLI, A);
+        LongSummaryStatistics slow = increment(1, Options.DEFAULT, 1500 * MILLI, A);
+        finish();
+
+        assertThat(slow.getMax()).as("the slow function's longest wait").isLessThan(10 * SECOND);
     }
 
     private void finish() {

@@ -2,6 +2,7 @@ package io.lhstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -77,6 +78,23 @@ class NumbersAndClocksTest extends Script {
         new Rescuer(cluster).recover(ids);
 
         assertThat(timestamp()).isBetween(before, before + Timestamps.ofMillis(3_600_000));
+    }
+
+    @KnownIssue("a read within the retention time")
+    void aFastClockOnTheOraclesLeaderDoesNotShortenTheRetentionTime() {
+        retentionMillis = 60_000;
+        start(3, 1);
+        put("a/", "old");
+        long then = timestamp();
+        put("a/", "new");
+        Host oracle = leader(Groups.ORACLE);
+        oracle.clock().setRate(200);
+        seconds(50);
+        oracle.clock().setRate(100);
+
+        assertThat(send(getAt("a/", then)).getCode())
+                .as("a read within the retention time")
+                .isEqualTo(Response.Code.OK);
     }
 
     private void hold(long timestamp, long millis) {

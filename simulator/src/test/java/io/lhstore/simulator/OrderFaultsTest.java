@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.Orders;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -170,6 +171,17 @@ class OrderFaultsTest extends Script {
         assertThat(await(ask(old, Request.newBuilder().setFetchTable(fetch))).getCode())
                 .isEqualTo(Response.Code.RETRY);
         repair.run();
+    }
+
+    @KnownIssue("the retention time")
+    void anOrderThatTimedOutDoesNotFollowALaterOneAboutAnotherThing() {
+        Request shorten = timedOut(configure(2000, 0));
+        give(hold("h", timestamp(), DAY));
+        assertThat(table().getParameters().getRetentionMillis()).isEqualTo(retentionMillis);
+
+        assertThat(deliver(shorten).getParameters().getRetentionMillis())
+                .as("the retention time")
+                .isEqualTo(retentionMillis);
     }
 
     private CompletableFuture<Response> begin(AdminRequest.Builder order, long millis) {

@@ -9,6 +9,7 @@ import io.lhstore.client.engine.Feed;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
@@ -17,6 +18,7 @@ import io.lhstore.protocol.Shelved;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
@@ -226,6 +228,28 @@ class ShelfFaultsTest extends Script {
         put("row/c", "v");
 
         assertThat(listed(Range.ALL, timestamp())).containsExactly(Notices.notice(NAME, Recorded.encode("row/c")));
+    }
+
+    @KnownIssue("the snapshot's backlog")
+    void aSnapshotDuringADropHasAllOfTheBacklogOrNone() {
+        controlNodes = 3;
+        start(3, 3);
+        define("c");
+        List<ByteString> all = writeRows("row", 12);
+        Hold<PeerMessage> table =
+                hold(PeerMessage.class, _ -> true).to(leader(0).port());
+        assertThat(leader(1)).isNotEqualTo(leader(0));
+        assertThat(listed(Range.ALL, timestamp())).containsExactlyInAnyOrderElementsOf(all);
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setDropObserver(NAME)));
+        seconds(1);
+        long during = hold();
+        table.release();
+        drop();
+
+        assertThat(await(ask(0, during)).getInSnapshot().getObserversList()).containsExactly(definition("c"));
+        assertThat(listed(Range.ALL, during).size())
+                .as("the snapshot's backlog")
+                .isIn(0, all.size());
     }
 
     private static ObserverDefinition definition(String prefix) {

@@ -10,7 +10,9 @@ import io.lhstore.core.io.Encoding;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Range;
+import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.os.FaultyDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -275,5 +277,47 @@ class ErasureTest {
         assertGone(unlisted);
         passADay();
         assertThat(rows.read(alive.key(), Long.MAX_VALUE)).isEqualTo(alive);
+    }
+
+    @KnownIssue("the files with the deleted value")
+    void aCommitTimestampFarInTheFutureKeepsNoOtherKeysValue() throws Exception {
+        rows.write(0, List.of(new Version(key("far", ""), time, 1L << 61, noise(SMALL))));
+        assertErasedInADay(writeAndDelete());
+    }
+
+    @KnownIssue("the files with the deleted value")
+    void aFullDiskIsErasedToo() throws Exception {
+        ByteString secret = writeAndDelete();
+        rows.close();
+        rows = RocksRows.open(path, TestFolder.MEMORY_BYTES, new Disk(path) {
+            @Override
+            public long spareBytes() {
+                return 0;
+            }
+        });
+        assertErasedInADay(secret);
+    }
+
+    private ByteString writeAndDelete() throws IOException {
+        ByteString secret = noise(SMALL);
+        write(key("secret", ""), secret);
+        rows.flush();
+        write(key("secret", ""), null);
+        assertThat(filesWith(secret)).isNotEmpty();
+        releaseAll();
+        return secret;
+    }
+
+    /** Unlike {@link #passADay}, it ends also if erasure stands still. */
+    private void assertErasedInADay(ByteString secret) throws Exception {
+        for (int minutes = 0; minutes < 24 * 60; minutes += 5) {
+            now += HOUR / 12;
+            do {
+                rows.collect(safePoint);
+                rows.erase(now, DAY);
+                Thread.sleep(2);
+            } while (rows.metrics().get("erasure_running") > 0);
+        }
+        assertThat(filesWith(secret)).as("the files with the deleted value").isEmpty();
     }
 }

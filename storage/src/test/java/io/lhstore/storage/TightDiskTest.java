@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.storage.os.Disk;
 import java.io.File;
 import java.io.IOException;
@@ -14,10 +15,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -95,8 +98,12 @@ class TightDiskTest {
     }
 
     private long tableBytes() {
+        return tables().sum();
+    }
+
+    private LongStream tables() {
         File[] tables = path.resolve("rows").toFile().listFiles((_, name) -> name.contains(".sst"));
-        return Arrays.stream(tables).mapToLong(File::length).sum();
+        return Arrays.stream(tables).mapToLong(File::length);
     }
 
     private static ByteString value(int row, int round) {
@@ -190,6 +197,23 @@ class TightDiskTest {
         assertThat(metric("rows_compaction_pieces_total")).isPositive();
         check(1, count / 8, 1);
         check(count / 8, count, -1);
+    }
+
+    @KnownIssue("the bytes in use")
+    void deletionsMakeRoomWhereTheLargestTableDoesNotFit() throws Exception {
+        int count = 110_000;
+        open(48 * MIB, 100_000 * MIB);
+        write(0, count, 0);
+        settle();
+        long before = used();
+        capacity = before + tables().max().orElseThrow() * 3 / 4;
+
+        write(1, count, -1);
+        // With room for a table, this takes about a second.
+        long end = System.nanoTime() + Duration.ofSeconds(8).toNanos();
+        collectUntil(() -> used() < before / 3 || System.nanoTime() > end);
+
+        assertThat(used()).as("the bytes in use").isLessThan(before / 3);
     }
 
     /** Returns the bytes in use. */

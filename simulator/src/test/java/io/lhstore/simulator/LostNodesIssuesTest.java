@@ -1,0 +1,137 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.core.testing.KnownIssue;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.HoldOrder;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.world.Disk;
+import io.lhstore.simulator.world.Hardware;
+import io.lhstore.simulator.world.Host;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Open bugs around nodes that are down, come back with old disks, or are given up. */
+class LostNodesIssuesTest extends Script {
+    private static final String KEY = "k/";
+
+    @KnownIssue("a majority serves")
+    void aBucketServesAfterARestartWhileAnotherReplicaIsDown() {
+        controlNodes = 3;
+        start(3, 1);
+        put(KEY, "value");
+        List<Host> followers = followers(0);
+        followers.getFirst().crash();
+        seconds(5);
+        assertThat(get(KEY)).isEqualTo("value");
+        followers.getLast().crash();
+        followers.getLast().start();
+        seconds(60);
+        CompletableFuture<String> read = read(someone, KEY);
+        boolean served = world.runUntil(read::isDone, 20 * SECOND);
+        followers.getFirst().start();
+
+        assertThat(await(read)).isEqualTo("value");
+        assertThat(served).as("a majority serves").isTrue();
+    }
+
+    @KnownIssue("the value that is read")
+    void twoOldDisksOfThreeLoseNoCommitUnnoticed() {
+        controlNodes = 3;
+        start(3, 1);
+        commitUnrecorded("old");
+        seconds(1);
+        Host away = followers(0).getFirst();
+        List<Host> others = List.of(leader(0), followers(0).getLast());
+        List<Disk> copies = others.stream().map(host -> host.disk().copy()).toList();
+        away.crash();
+        commitUnrecorded("acknowledged");
+        for (Host host : others) {
+            host.crash();
+            host.replaceDisk(copies.get(others.indexOf(host)));
+        }
+        others.forEach(Host::start);
+        away.start();
+        seconds(10);
+
+        assertThat(send(getAt(KEY, timestamp())).getValue().toStringUtf8())
+                .as("the value that is read")
+                .isEqualTo("acknowledged");
+    }
+
+    @KnownIssue("the bucket's replicas")
+    void aRebuiltBucketGetsASecondCopyIfOnlyOneNodeIsFree() {
+        controlNodes = 3;
+        start(3, 1);
+        put(KEY, "value");
+        giveUp(followers(0));
+        cluster.add(Member.Role.ANY);
+        seconds(120);
+        List<Integer> holders = List.copyOf(cluster.layout.replicas(0));
+        cluster.add(Member.Role.ANY);
+
+        assertThat(holders).as("the bucket's replicas").hasSize(2);
+    }
+
+    @KnownIssue("the answer to the hold")
+    void aTimestampThatARecoveryMadeUnreadableCannotBeHeld() {
+        controlNodes = 3;
+        start(3, 1);
+        put(KEY, "value");
+        long before = timestamp();
+        giveUp(followers(0));
+        addTwoNodes();
+        assertThat(send(getAt(KEY, before)).getCode()).isEqualTo(Response.Code.TOO_OLD);
+
+        assertThat(send(holdOrder("h", before)).getCode())
+                .as("the answer to the hold")
+                .isEqualTo(Response.Code.INVALID);
+    }
+
+    @KnownIssue("it has joined or ended")
+    void aNewNodeDoesNotWaitForEverOnAddressesThatWereGivenUp() {
+        controlNodes = 3;
+        start(3, 1);
+        List<Host> lost = followers(0);
+        List<String> join = lost.stream().map(host -> host.self().getAddress()).toList();
+        giveUp(lost);
+        addTwoNodes();
+        Member self = lost.getFirst().self().toBuilder().setAddress("n99:7400").build();
+        Host added = new Host(world, cluster.wires, self, () -> join, settings, Hardware.STEADY);
+        added.start();
+        seconds(600);
+
+        assertThat(!added.isUp() || added.inspect().getTableVersion() > 0)
+                .as("it has joined or ended")
+                .isTrue();
+    }
+
+    private void giveUp(List<Host> lost) {
+        List<Integer> ids = lost.stream().map(this::id).toList();
+        lost.forEach(Host::destroy);
+        new Rescuer(cluster).recover(ids);
+    }
+
+    private void addTwoNodes() {
+        cluster.add(Member.Role.ANY);
+        cluster.add(Member.Role.ANY);
+        awaitRest();
+    }
+
+    /** The history does not hear of it, so its loss fails only the test's own assertion. */
+    private void commitUnrecorded(String value) {
+        long start = timestamp();
+        send(prewrite(KEY, start, KEY, value));
+        assertThat(send(commit(KEY, start, timestamp())).getCode()).isEqualTo(Response.Code.OK);
+    }
+
+    private static Request.Builder holdOrder(String name, long timestamp) {
+        HoldOrder.Builder order =
+                HoldOrder.newBuilder().setName(name).setTimestamp(timestamp).setMillis(600_000);
+        return Request.newBuilder().setAdmin(AdminRequest.newBuilder().setHold(order));
+    }
+}
