@@ -78,6 +78,17 @@ class OrderFaultsTest extends Script {
     }
 
     @Test
+    void aCrowdThatGivesTheSameOrderIsServedAtOnce() {
+        give(hold("h", timestamp(), DAY));
+        List<CompletableFuture<Response>> renewals = IntStream.range(0, 300)
+                .mapToObj(_ -> begin(hold("h", 0, 2 * DAY), 3000))
+                .toList();
+
+        renewals.forEach(this::await);
+        assertThat(table().getHolds(0).getLeftMillis()).isGreaterThan(DAY);
+    }
+
+    @Test
     void lateParametersDoNotReplaceLaterOnes() {
         Request first = withLateCopy(configure(2000, DAY));
         give(configure(DAY, 0));

@@ -2,6 +2,7 @@ package io.lhstore.core.control;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Collection;
 import io.lhstore.protocol.Generations;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Layout;
@@ -50,7 +51,7 @@ final class Receipts {
             return carryOut.get();
         }
         Stamp stamp = order.getStamp();
-        Receipt own = find(receipt -> receipt.getId() == stamp.getId());
+        Receipt own = all().filter(receipt -> receipt.getId() == stamp.getId()).findFirst().orElse(null);
         if (stamp.getId() == 0) {
             return answer("an order's id must not be 0");
         } else if (own != null) {
@@ -61,12 +62,19 @@ final class Receipts {
                     .setCode(Code.TOO_OLD)
                     .setDetail(
                             "the control group no longer knows whether the order took effect: check, and give it again");
-        } else if (find(receipt -> receipt.getSubject() == subject && receipt.getVersion() > stamp.getSeen()) != null) {
-            return Response.newBuilder().setCode(Code.CONFLICT);
+        }
+        long content = content(order);
+        List<Receipt> since = all().filter(receipt -> receipt.getSubject() == subject && receipt.getVersion() > stamp.getSeen())
+                .toList();
+        if (!since.isEmpty()) {
+            // The same order has been carried out while this one was under way, which does for both.
+            return since.stream().allMatch(receipt -> receipt.getContent() == content)
+                    ? answer(since.getLast().getObjection())
+                    : Response.newBuilder().setCode(Code.CONFLICT);
         }
         Response.Builder answer = carryOut.get();
         if (answer.getCode() != Code.RETRY) {
-            add(Receipt.newBuilder().setId(stamp.getId()).setSubject(subject).setObjection(answer.getDetail()));
+            add(Receipt.newBuilder().setId(stamp.getId()).setSubject(subject).setContent(content).setObjection(answer.getDetail()));
         }
         return answer;
     }
@@ -101,11 +109,18 @@ final class Receipts {
         }
     }
 
-    private @Nullable Receipt find(Predicate<Receipt> wanted) {
-        return Stream.of(undrafted, drafted, archives.receipts())
-                .flatMap(receipts -> receipts.stream().filter(wanted))
-                .findFirst()
-                .orElse(null);
+    /** The oldest first. */
+    private Stream<Receipt> all() {
+        return Stream.of(archives.receipts(), drafted, undrafted).flatMap(Collection::stream);
+    }
+
+    /** Without what tells its senders apart. */
+    private static long content(AdminRequest order) {
+        AdminRequest.Builder asked = order.toBuilder().clearStamp();
+        if (order.getJob().hasSubmit()) {
+            asked.getJobBuilder().clearRound().getSubmitBuilder().clearCommand();
+        }
+        return Keys.hashOfRow(asked.build().toByteArray()) | 1;
     }
 
     /** 0 if the order needs no receipt. Two things with one hash would only make each other's orders go round again. */
