@@ -56,7 +56,7 @@ final class BackupJob {
     }
 
     void run() throws IOException {
-        Layout layout = store.admin().copying().newestLayout();
+        Layout layout = currentLayout();
         if (isBeingRestored(layout.jobs()) && isStillBeingRestored()) {
             throw new IllegalArgumentException(
                     "nothing was backed up, since the cluster has an unfinished restore: see `lhstore status`");
@@ -122,6 +122,15 @@ final class BackupJob {
             return isBeingRestored(store.admin().restores().newest().stream().toList());
         } catch (RefusedException e) {
             return true;
+        }
+    }
+
+    /** With every backfill that has begun. A backup must also work without the control group, which then begins none. */
+    private Layout currentLayout() {
+        try {
+            return store.admin().copying().confirmedLayout();
+        } catch (UnavailableException e) {
+            return store.admin().copying().newestLayout();
         }
     }
 

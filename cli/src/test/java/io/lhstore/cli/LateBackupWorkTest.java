@@ -85,7 +85,7 @@ class LateBackupWorkTest {
             Path sums = folder.resolve("resumed/SHA256SUMS");
             Files.write(
                     folder.resolve(
-                            "resumed", Files.readAllLines(sums).getFirst().split(" +")[1]),
+                            "resumed", Files.readAllLines(sums).getFirst().split(" +", 2)[1]),
                     new byte[1]);
             Files.delete(sums);
 

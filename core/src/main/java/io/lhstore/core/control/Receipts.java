@@ -2,7 +2,6 @@ package io.lhstore.core.control;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Collection;
 import io.lhstore.protocol.Generations;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Layout;
@@ -15,8 +14,8 @@ import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.protocol.wire.Stamp;
 import io.lhstore.protocol.wire.SweepTask;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +50,9 @@ final class Receipts {
             return carryOut.get();
         }
         Stamp stamp = order.getStamp();
-        Receipt own = all().filter(receipt -> receipt.getId() == stamp.getId()).findFirst().orElse(null);
+        Receipt own = all().filter(receipt -> receipt.getId() == stamp.getId())
+                .findFirst()
+                .orElse(null);
         if (stamp.getId() == 0) {
             return answer("an order's id must not be 0");
         } else if (own != null) {
@@ -64,7 +65,8 @@ final class Receipts {
                             "the control group no longer knows whether the order took effect: check, and give it again");
         }
         long content = content(order);
-        List<Receipt> since = all().filter(receipt -> receipt.getSubject() == subject && receipt.getVersion() > stamp.getSeen())
+        List<Receipt> since = all().filter(
+                        receipt -> receipt.getSubject() == subject && receipt.getVersion() > stamp.getSeen())
                 .toList();
         if (!since.isEmpty()) {
             // The same order has been carried out while this one was under way, which does for both.
@@ -74,7 +76,11 @@ final class Receipts {
         }
         Response.Builder answer = carryOut.get();
         if (answer.getCode() != Code.RETRY) {
-            add(Receipt.newBuilder().setId(stamp.getId()).setSubject(subject).setContent(content).setObjection(answer.getDetail()));
+            add(Receipt.newBuilder()
+                    .setId(stamp.getId())
+                    .setSubject(subject)
+                    .setContent(content)
+                    .setObjection(answer.getDetail()));
         }
         return answer;
     }
