@@ -15,6 +15,9 @@ A committed entry can't be refused, so a node has to know beforehand what a lock
 
 The exception in the second row came from a test that hung: two stalled transactions kept all others out of memory that was free.
 
+In the second and third rows, a transaction that would wait may still lock 16 KiB through each node's leaders, which give out a 32nd of `lock-bytes` that way (`SmallLocks`).
+Without it, [large transactions starved small ones](bugs/bulk-writers-starve-small-ones.md).
+
 ## What lost
 
 - **Adding the overhead alone.** By reasoning: with a sixth of the locks, every overload would reach the limit with no transaction complete, and throw away all but one.

@@ -35,9 +35,44 @@ class LockMemoryTest extends Script {
         assertThat(lock(starts[0], 21)).isEqualTo(Code.OK);
     }
 
+    @Test
+    void smallTransactionsPassLargeOnesWithinAShareThatTheirEndsFree() {
+        settings = settings.with(Setting.LOCK_BYTES, 113_000)
+                .with(Setting.LOCK_EXPIRY_MILLIS, 60_000)
+                .with(Setting.WAIT_MILLIS, 20_000);
+        start(3, 1);
+        long[] large = {timestamp(), timestamp(), timestamp(), timestamp()};
+        for (int lock = 0; lock < 7; lock++) {
+            assertThat(lock(large[lock / 2], lock)).isEqualTo(Code.OK);
+        }
+        assertThat(lock(large[3], 7)).isEqualTo(Code.OVERLOADED);
+
+        // The share has room for ten of these locks, and for two of each transaction.
+        long[] small = new long[5];
+        for (int i = 0; i < small.length; i++) {
+            small[i] = timestamp();
+            assertThat(lock(small[i], 100 + 2 * i, "v")).isEqualTo(Code.OK);
+            assertThat(lock(small[i], 101 + 2 * i, "v")).isEqualTo(Code.OK);
+            assertThat(lock(small[i], 200, "v")).isEqualTo(Code.OVERLOADED);
+        }
+        long late = timestamp();
+        seconds(2);
+        assertThat(lock(late, 201, "v")).isEqualTo(Code.OVERLOADED);
+
+        await(ask(leader(0), rollback("k100/", small[0])));
+        await(ask(leader(0), rollback("k101/", small[0])));
+        seconds(1);
+        assertThat(lock(late, 201, "v")).isEqualTo(Code.OK);
+        assertThat(lock(large[3], 7)).isEqualTo(Code.OVERLOADED);
+    }
+
     private Code lock(long start, int number) {
+        return lock(start, number, TENTH);
+    }
+
+    private Code lock(long start, int number, String value) {
         String key = "k" + number + "/";
-        Code code = await(ask(leader(0), prewrite(key, start, key, TENTH))).getCode();
+        Code code = await(ask(leader(0), prewrite(key, start, key, value))).getCode();
         world.run(150 * MILLI);
         return code;
     }

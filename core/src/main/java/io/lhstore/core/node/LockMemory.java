@@ -63,8 +63,14 @@ final class LockMemory {
         intake.review(lockBytes, held);
         long free = room - held;
         network.admitCommits(coordination.hasRoom() ? free : 0);
-        context.peers.noteLocks(
-                context.self(), lockBytes <= limit / 2 && free >= 0 ? LockRule.OPEN : rule(lockBytes, free < 0));
+        boolean isRoomy = lockBytes <= limit / 2 && free >= 0;
+        if (isRoomy && context.smallLocks.isEmpty()) {
+            context.peers.noteLocks(context.self(), LockRule.OPEN);
+            return;
+        }
+        Long2LongOpenHashMap bytesByStart = bytesByStart();
+        context.smallLocks.keepOnly(bytesByStart.keySet(), context.now());
+        context.peers.noteLocks(context.self(), isRoomy ? LockRule.OPEN : rule(bytesByStart, lockBytes, free < 0));
     }
 
     /**
@@ -72,8 +78,7 @@ final class LockMemory {
      * oldest first, and beyond the limit only the oldest does. If that one stands still, the others start again. If it has
      * grown too large, so does it. One large transaction holds up no small ones.
      */
-    private LockRule rule(long lockBytes, boolean isFull) {
-        Long2LongOpenHashMap bytesByStart = bytesByStart();
+    private LockRule rule(Long2LongOpenHashMap bytesByStart, long lockBytes, boolean isFull) {
         long[] starts = bytesByStart.keySet().toLongArray();
         Arrays.sort(starts);
         long first = starts.length == 0 ? Long.MAX_VALUE : starts[0];

@@ -13,6 +13,7 @@ public final class Context extends PeerContext {
     public final DiskWatch disk;
 
     public final HotRows hotRows;
+    public final SmallLocks smallLocks;
 
     public final SharedLog log;
     public final SharedRows rows;
@@ -30,6 +31,7 @@ public final class Context extends PeerContext {
         super(settings, environment);
 
         hotRows = new HotRows(clock);
+        smallLocks = new SmallLocks(settings);
 
         disk = new DiskWatch(environment, clock, settings);
         Environment watched = environment.with(disk);

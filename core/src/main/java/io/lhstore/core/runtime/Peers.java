@@ -29,6 +29,11 @@ public final class Peers {
             return start <= favoured || equals(OPEN);
         }
 
+        /** Whether one that is not admitted may have {@link SmallLocks}. A node that is full favours nobody. */
+        public boolean admitsSmall(long start) {
+            return favoured != 0 && !turnsBack(start);
+        }
+
         public boolean turnsBack(long start) {
             return cutoff != 0 && start > cutoff;
         }

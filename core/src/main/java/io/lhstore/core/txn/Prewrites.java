@@ -82,6 +82,8 @@ final class Prewrites {
         if (context.peers.anyFull() || context.disk.isFull()) {
             // A deletion may use the reserve, since that is how room is made.
             boolean needsRoom = call.request().getPrewrite().hasValue() && !tenure.hasRoom();
+            long start = call.request().getTimestamp();
+            boolean isSmall = false;
             for (int voter : tenure.voters()) {
                 if (needsRoom && context.fitness.isFull(voter)) {
                     context.count(Counter.DISK_FULL_REFUSALS);
@@ -89,13 +91,21 @@ final class Prewrites {
                     return false;
                 }
                 Peers.LockRule rule = context.peers.lockRule(voter);
-                if (!rule.admits(call.request().getTimestamp()) && tenure.isKeepingUp(voter)) {
-                    refuseForMemory(call, voter, rule);
-                    return false;
+                if (!rule.admits(start) && tenure.isKeepingUp(voter)) {
+                    isSmall = rule.admitsSmall(start) && (isSmall || takeSmall(call.request()));
+                    if (!isSmall) {
+                        refuseForMemory(call, voter, rule);
+                        return false;
+                    }
                 }
             }
         }
         return true;
+    }
+
+    private boolean takeSmall(Request request) {
+        int bytes = Locks.bytesOf(lockFor(request).build());
+        return context.smallLocks.take(request.getTimestamp(), bytes, context.now());
     }
 
     private void refuseForMemory(Call call, int node, Peers.LockRule rule) {
