@@ -37,4 +37,4 @@ It timed out once. The test takes the room while a compaction runs, and tried ag
 slow, and began each try on new rows: 16 runs of 16 then passed in 7 to 12 s. A second reader ran the old form with no time limit, and showed that this reason was wrong. All three runs that needed six or
 seven tries never ended. The tries had left one table of 64 MB, and about 30 MB were free, so deletions stopped freeing space. That is [the known limit](tight-disk.md#limits), that a table
 can't be rewritten with less room than its size, and the manual now states it. The product is unchanged. The new form is weaker: it never reaches that state, and is skipped after six misses.
-A test of the limit itself, and a way to miss no compaction, are still wanted.
+`deletionsMakeRoomWhereTheLargestTableDoesNotFit` now shows the limit, as a known issue. A way to miss no compaction is still wanted.

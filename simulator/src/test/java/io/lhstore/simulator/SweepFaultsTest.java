@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -219,6 +220,28 @@ class SweepFaultsTest extends Script {
         assertThat(end(job).getRound()).as("it has started over").isGreaterThan(job.getRound());
         end(count);
         assertThat(values(keys)).containsOnly(ABSENT);
+    }
+
+    @KnownIssue("the values after the rewind")
+    void aRewindDuringWhichABucketIsRebuiltLeavesNoMixture() {
+        controlNodes = 3;
+        start(7, 7);
+        List<String> keys = keys("site", 200);
+        store("good", keys);
+        long before = timestamp();
+        store("bad", keys);
+        seconds(3);
+        List<Host> lost = followers(0);
+        List<Integer> lostIds = lost.stream().map(this::id).toList();
+        lost.forEach(Host::destroy);
+        ClusterJob job = submit(task(Action.REWIND).setTo(before));
+        seconds(10);
+        new Rescuer(cluster).recover(lostIds);
+        reach(job, now -> now.getState() != State.RUNNING);
+
+        assertThat(values(keys).stream().distinct())
+                .as("the values after the rewind")
+                .hasSize(1);
     }
 
     private static SweepTask.Builder task(Action action) {
