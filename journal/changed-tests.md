@@ -38,3 +38,15 @@ slow, and began each try on new rows: 16 runs of 16 then passed in 7 to 12 s. A 
 seven tries never ended. The tries had left one table of 64 MB, and about 30 MB were free, so deletions stopped freeing space. That is [the known limit](tight-disk.md#limits), that a table
 can't be rewritten with less room than its size, and the manual now states it. The product is unchanged. The new form is weaker: it never reaches that state, and is skipped after six misses.
 `deletionsMakeRoomWhereTheLargestTableDoesNotFit` now shows the limit, as a known issue. A way to miss no compaction is still wanted.
+
+## For the fixes of 0.4.0
+
+A model that had not made the change read each of these.
+
+| test | change | verdict |
+|---|---|---|
+| `SegmentedLogTest`, `DataFolderTest` | A flipped bit in the last batch is damage. A torn write leaves the earlier mark. | Stricter. |
+| `StartTest` | A port or folder in use exits 3, not 2. | As strict. |
+| `ObserverFaultsTest`, `CombinerFaultsTest`, `ObserverCheck`, `LossCheck`, `Observing` | They know the shelf's rows. | None is materially weaker. |
+| `ShelfFaultsTest.listed` | It forgives a notice that is repeated where two pages meet, as the client does. | Slightly looser, and justified. |
+| `RecoveryFaultsTest.bucketsFollowTheRebuiltTable...` | It demanded an observer's loss, and was changed to demand that it is kept. | Weaker: it no longer caught the plant `recovery-repeats-observer-version`. The old demand is back, for a plan that misses those replicas, and fails with that plant. |

@@ -57,7 +57,7 @@ final class RecoveryReports {
             System.out.println("any observer may have lost pending notifications: see `lhstore observers backfill`");
             System.out.println(
                     "keys that a sweep deleted or rewound are back as they were, if that was in the period in"
-                            + " doubt or after the backup that fills their bucket: run it again");
+                            + " doubt or after the backup that fills their bucket: run it again if it is still wanted");
         }
         done.undoneSweeps().forEach(sweep -> System.out.println("may be partly undone: lhstore " + sweep));
         done.stoppedSweeps()

@@ -67,7 +67,7 @@ public final class RecoveryPlans {
         return next.build();
     }
 
-    /** Nothing of a sweep commits above its lease. */
+    /** Nothing of a sweep commits above its lease. One that was stopped or dropped is not wanted again. */
     private static List<SweepTask> undone(List<ClusterJob> jobs, RecoveryPlan plan) {
         long doubt = plan.getGroupsList().stream()
                 .filter(lost -> Groups.isBucket(lost.getGroup()))
@@ -75,7 +75,7 @@ public final class RecoveryPlans {
                 .min()
                 .orElse(Long.MAX_VALUE);
         return jobs.stream()
-                .filter(job -> job.hasSweep() && !SweepPlans.isRunning(job))
+                .filter(job -> job.hasSweep() && job.getState() == ClusterJob.State.DONE)
                 .map(ClusterJob::getSweep)
                 .filter(sweep -> !sweep.getTask().getDryRun() && Timestamps.millis(sweep.getLease()) > doubt)
                 .map(SweepPlan::getTask)

@@ -134,6 +134,11 @@ class ForgottenOrdersFaultsTest extends Script {
         seconds(1);
         survivor.crash();
         end(submit(task(Action.DELETE)));
+        submit(task(Action.EXPIRE).setName("dropped").setAfterMillis(3_600_000));
+        seconds(2);
+        send(Request.newBuilder()
+                .setAdmin(AdminRequest.newBuilder().setJob(JobOrder.newBuilder().setDropRule("dropped"))));
+        seconds(8);
         doomed.forEach(Host::destroy);
         survivor.start();
 

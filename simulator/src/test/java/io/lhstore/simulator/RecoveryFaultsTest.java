@@ -23,6 +23,7 @@ import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Commands;
+import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.LogEntry;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.ObserverDefinition;
@@ -782,6 +783,23 @@ class RecoveryFaultsTest extends Script {
     @Test
     void aRebuiltTableKeepsTheObserversThatOnlyBucketsHaveLogged() {
         start(4, 1);
+        assertThat(observersAfterLosingADefinition()).containsExactly("all", "new");
+    }
+
+    @Test
+    void bucketsFollowTheRebuiltTableThoughThePlanMissedTheirLaterObservers() {
+        start(4, 1);
+        cluster.wires.tap((_, _, frame) -> {
+            Frame.Builder told = frame.toBuilder();
+            told.getResponsesBuilderList().stream()
+                    .filter(Response.Builder::hasInfo)
+                    .forEach(response -> response.getInfoBuilder().clearObservers());
+            return told.build();
+        });
+        assertThat(observersAfterLosingADefinition()).containsExactly("new");
+    }
+
+    private List<String> observersAfterLosingADefinition() {
         Host leader = leader(0);
         List<Hold<PeerMessage>> news = cluster.hosts().subList(3, 7).stream()
                 .filter(host -> !host.equals(leader))
@@ -800,9 +818,9 @@ class RecoveryFaultsTest extends Script {
                 .setAdmin(AdminRequest.newBuilder()
                         .setDefineObserver(ObserverDefinition.newBuilder().setName("new"))));
         seconds(5);
-        assertThat(backlog().getObserversList())
-                .extracting(part -> part.getDefinition().getName())
-                .containsExactly("all", "new");
+        return backlog().getObserversList().stream()
+                .map(part -> part.getDefinition().getName())
+                .toList();
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask;
 import io.lhstore.protocol.wire.SweepTask.Action;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -89,14 +90,15 @@ public record Sweep(long id, String task, State state, long timestamp, int perce
             return new Task(wire.toBuilder().setDryRun(true));
         }
 
+        /** The command that starts it, as a shell takes it. */
         @Override
         public String toString() {
+            String name = wire.getName().matches("[\\w.:/-]*") ? wire.getName() : quoted(wire.getNameBytes());
             String command = switch (wire.getAction()) {
                 case DELETE -> "delete";
                 case REWIND -> "rewind --to " + wire.getTo();
-                case EXPIRE ->
-                    "expire set " + wire.getName() + " --after " + format(Duration.ofMillis(wire.getAfterMillis()));
-                case BACKFILL -> "observers backfill " + wire.getName();
+                case EXPIRE -> "expire set " + name + " --after " + format(Duration.ofMillis(wire.getAfterMillis()));
+                case BACKFILL -> "observers backfill " + name;
                 case NONE, UNRECOGNIZED -> "unknown";
             };
             return command
@@ -106,7 +108,14 @@ public record Sweep(long id, String task, State state, long timestamp, int perce
         }
 
         private static String option(String part, ByteString prefix) {
-            return prefix.isEmpty() ? "" : " --" + part + "-prefix \"" + prefix.toStringUtf8() + "\"";
+            return prefix.isEmpty() ? "" : " --" + part + "-prefix " + quoted(prefix);
+        }
+
+        private static String quoted(ByteString word) {
+            if (word.isValidUtf8() && word.toStringUtf8().matches("[^\\p{C}$`\"\\\\!]*")) {
+                return '"' + word.toStringUtf8() + '"';
+            }
+            return "$'" + HexFormat.of().withPrefix("\\x").formatHex(word.toByteArray()) + "'";
         }
     }
 
