@@ -1,6 +1,7 @@
 package io.lhstore.backup;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.SweepPlans;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -17,9 +18,11 @@ import java.util.List;
  * @param position it had done all below this before the snapshot
  */
 record Backfill(String observer, String rowPrefix, String columnPrefix, long writtenBefore, long position) {
-    /** @param earlier the jobs as they were before the snapshot if {@code fresh}, and otherwise at any later time */
-    static List<Backfill> of(List<ClusterJob> earlier, long snapshot, boolean fresh) {
-        return earlier.stream()
+    private static final int FEATURE_LEVEL = 4;
+
+    /** @param earlier the table as it was before the snapshot if {@code fresh}, and otherwise at any later time */
+    static List<Backfill> of(Layout earlier, long snapshot, boolean fresh) {
+        List<Backfill> running = earlier.jobs().stream()
                 .filter(SweepPlans::isRunning)
                 .map(ClusterJob::getSweep)
                 .filter(plan -> plan.getTask().getAction() == SweepTask.Action.BACKFILL
@@ -34,6 +37,11 @@ record Backfill(String observer, String rowPrefix, String columnPrefix, long wri
                         plan.getWrittenBefore() == 0 ? snapshot : plan.getWrittenBefore(),
                         fresh ? plan.getPosition() : 0))
                 .toList();
+        if (!running.isEmpty() && earlier.featureLevel() < FEATURE_LEVEL) {
+            throw new IllegalArgumentException("nothing was backed up, since older nodes would leave out the rest of"
+                    + " the running backfill: wait for its end, or finish upgrading the nodes");
+        }
+        return running;
     }
 
     boolean reaches(Range part) {

@@ -146,7 +146,7 @@ final class BackupJob {
                 layout.buckets(),
                 observers(snapshot),
                 earlier == null ? null : Parent.of(earlier.links().getFirst(), archive),
-                Backfill.of(layout.jobs(), snapshot.timestamp(), job.getBackup().getTimestamp() == 0));
+                Backfill.of(layout, snapshot.timestamp(), job.getBackup().getTimestamp() == 0));
     }
 
     /** Each bucket answers for its own history. Asking one first leaves the place empty if the chain has ended. */

@@ -14,6 +14,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.Spec;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -104,9 +105,24 @@ public final class Main {
         return program.setExpandAtFiles(false)
                 // Or the value -hello would ask for help, and the command would exit 0.
                 .setPosixClusteredShortOptionsAllowed(false)
+                .setExecutionStrategy(Main::execute)
                 .setParameterExceptionHandler((failure, _) -> badUsage(failure))
                 .setExecutionExceptionHandler(
                         (failure, _, _) -> Exit.of(failure).report());
+    }
+
+    /** Only the last command runs, so an option of one before it, such as --cluster, would be ignored. */
+    private static int execute(ParseResult parsed) {
+        for (ParseResult outer = parsed; outer.hasSubcommand(); outer = outer.subcommand()) {
+            for (OptionSpec option : outer.matchedOptions()) {
+                if (!option.usageHelp() && !option.versionHelp()) {
+                    CommandSpec inner = outer.subcommand().commandSpec();
+                    throw new ParameterException(
+                            inner.commandLine(), "put " + option.longestName() + " after " + inner.name());
+                }
+            }
+        }
+        return new CommandLine.RunLast().execute(parsed);
     }
 
     /** Reading the options of every command would be a large part of a short one's time. */

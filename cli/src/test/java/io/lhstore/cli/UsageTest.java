@@ -45,6 +45,8 @@ class UsageTest {
             cluster down --dir nowhere    | no cluster in
             cluster up --dir d --nodes 2  | 2 nodes cannot hold 3 replicas
             cluster up --dir d --set a=1  | unknown setting
+            observers --cluster a:1 backfill x      | put --cluster after backfill
+            observers --drop x backfill y           | put --drop after backfill
             cluster up --dir d --set tick-millis=1s | tick-millis takes a whole number
             init --bucket-size big        | not a size
             configure --bucket-size 256   | needs a unit

@@ -1,0 +1,26 @@
+package io.lhstore.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.SweepTask;
+import io.lhstore.protocol.wire.Table;
+import org.junit.jupiter.api.Test;
+
+class BackfillTest {
+    @Test
+    void aBackupDuringABackfillIsRefusedWhileOlderNodesWouldLeaveItOut() {
+        assertThat(Backfill.of(backfilling(4), 1, true)).hasSize(1);
+        assertThatThrownBy(() -> Backfill.of(backfilling(3), 1, true)).hasMessageContaining("finish upgrading");
+    }
+
+    private static Layout backfilling(int featureLevel) {
+        Table.Builder table = Table.newBuilder().setVersion(1).setBuckets(1).setFeatureLevel(featureLevel);
+        table.getParametersBuilder().setReplicas(1);
+        table.addJobsBuilder().getSweepBuilder().getTaskBuilder().setAction(SweepTask.Action.BACKFILL);
+        Layout layout = new Layout();
+        layout.apply(table.build());
+        return layout;
+    }
+}
