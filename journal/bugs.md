@@ -219,6 +219,8 @@ A round from before the control group was rebuilt now starts over where it would
 ## Seeds that still fail
 
 A seed is exact for one version of the code, so these may pass today with their cause still there.
+The causes of 250816, 262245, 278827, 317898 and 342253 have since been shown on real processes, and have files in [bugs/](bugs/).
+On e2ab588 three more fail, and are not traced: 5374 (a recovery stands still), 8160 (a node has not joined) and 59964 (the follower of changes gets no answer).
 
 | seed | what its trace shows | a wrong answer? |
 |---|---|---|
