@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import pickle
 import signal
+import socket
 import struct
 import time
 
@@ -176,7 +177,7 @@ def test_a_store_leaves_a_node_that_hangs(cluster, store, row):
         cluster.signal(node, signal.SIGCONT)
 
 
-def test_tls_and_a_snapshot_that_outlives_the_retention(tmp_path, cluster, row):
+def test_tls_and_a_snapshot_that_outlives_the_retention(tmp_path, cluster, row, monkeypatch):
     options = "--nodes", "1", "--replicas", "1", "--tls", "--retention", "2s", "--set", "fence-millis=200"
     with LocalCluster(tmp_path / "tls", *options) as secure:
         certificate = secure.folder / "certs/client"
@@ -199,6 +200,13 @@ def test_tls_and_a_snapshot_that_outlives_the_retention(tmp_path, cluster, row):
                 assert held.get(row) == b"held"
                 with pytest.raises(lhstore.TooOldError), store.snapshot(at=before) as old:
                     old.get(row)
+
+        port = secure.addresses.split(":")[1]
+        look_up = socket.getaddrinfo
+        with monkeypatch.context() as patch:
+            patch.setattr(socket, "getaddrinfo", lambda _, *rest, **options: look_up("127.0.0.1", *rest, **options))
+            for name in ["db_1", "db1.example."]:
+                lhstore.connect(f"{name}:{port}", tls=certificate).close()
 
         secure.run("certs", "--dir", tmp_path / "other")
         with pytest.raises(lhstore.RefusedError, match="CERTIFICATE_VERIFY_FAILED"):

@@ -1,15 +1,16 @@
 """The logic of snapshots and transactions, under both the asyncio calls and the blocking ones."""
 
 import asyncio
+import contextlib
 import re
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable
 from functools import partial
 from typing import Any, TypeVar
 
 from lhstore._cluster import Cluster, RecoveredError, back_off, failure
 from lhstore._encoding import Key, Name, decode, encode, pack, unpack
-from lhstore._errors import ConflictError, TooOldError
+from lhstore._errors import ConflictError, TooOldError, UnavailableError
 from lhstore._listing import Listing
 from lhstore._schema import OK, Message, Request
 from lhstore._turns import Turns
@@ -45,24 +46,24 @@ class Attempt:
         self._contended: set[Key] = set()
         self._ended = False
 
-    async def start(self) -> int:
+    async def start(self, deadline: float | None = None) -> int:
         if not self._start:
-            await self._read([])
+            await self._read([], deadline or self._cluster.deadline())
         return self._start
 
     async def cursor(self) -> str:
         return f"{await self.start()}@{self._generation:016x}"
 
-    async def _timestamp_of(self, since: int | str) -> int:
+    async def _timestamp_of(self, since: int | str, deadline: float) -> int:
         if isinstance(since, int):
-            await self.start()
+            await self.start(deadline)
             if since > 0 and self._cluster.may_be_given_up(since):
                 raise TooOldError(f"nodes that a recovery gave up may have issued timestamp {since}: give its cursor")
             return since
         if not re.fullmatch("[1-9][0-9]*@[0-9a-f]{16}", since):
             raise ValueError(f"{since!r} is not a whole cursor")
         timestamp, generation = since.split("@")
-        await self.start()
+        await self.start(deadline)
         if int(generation, 16) != self._generation:
             raise TooOldError(f"the cursor {since} is from another cluster, or from before a recovery")
         return int(timestamp)
@@ -71,7 +72,7 @@ class Attempt:
         key = encode(row), encode(column)
         if key in self._open_writes().values:
             return self._writes.values[key]
-        return self._value(key, (await self._read([key]))[0])
+        return self._value(key, (await self._read([key], self._cluster.deadline()))[0])
 
     async def get_all(self, names: Iterable[K]) -> dict[K, bytes]:
         keys = {name: _key(name) for name in names}
@@ -79,9 +80,10 @@ class Attempt:
         values = {key: own[key] for key in keys.values() if key in own}
         missing = [key for key in dict.fromkeys(keys.values()) if key not in values]
         batches = [missing[i : i + _READ_KEYS] for i in range(0, len(missing), _READ_KEYS)]
+        deadline = self._cluster.deadline()
         while batches:
             window, batches = batches[:_PARALLEL_READS], batches[_PARALLEL_READS:]
-            reads = [self._read(batch) for batch in window]
+            reads = [self._read(batch, deadline) for batch in window]
             answers = await asyncio.gather(*reads) if len(reads) > 1 else [await reads[0]]
             for batch, answer in zip(window, answers, strict=True):
                 omitted = []
@@ -138,10 +140,11 @@ class Attempt:
         wanted = {"row_prefix": encode(row_prefix), "column_prefix": encode(column_prefix)}
 
         async def fetch(resume: bytes) -> Message:
-            timestamp = await self._timestamp_of(since)
+            deadline = self._cluster.deadline()
+            timestamp = await self._timestamp_of(since, deadline)
             if not 0 <= timestamp <= await self.start():
                 raise ValueError(f"changes are read from an earlier snapshot, and {since} is none")
-            return await self._page({"since": timestamp, **wanted}, resume)
+            return await self._page({"since": timestamp, **wanted}, resume, deadline)
 
         return Listing(
             fetch, lambda items: [(name(i.row), name(i.column), None if i.deleted else unpack(i.value)) for i in items]
@@ -162,11 +165,12 @@ class Attempt:
     async def _commit(self) -> int:
         self._open_writes()
         try:
-            start = self._start or await self.start()
+            deadline = self._cluster.deadline()
+            start = self._start or await self.start(deadline)
             self._open_writes()
             self._ended = True
             self.beaten = False
-            self.commit_timestamp = await self._send_writes() if self._writes.values else start
+            self.commit_timestamp = await self._send_writes(deadline) if self._writes.values else start
             return self.commit_timestamp
         except (ConflictError, TooOldError):
             self.beaten = True
@@ -180,13 +184,17 @@ class Attempt:
             await self._commit()
         self.close()
 
-    def close(self) -> None:
+    def end(self) -> None:
+        """Refuses further calls. Any thread may call this."""
         self._ended = True
-        self._cluster.open_snapshots.pop(id(self), None)
+
+    def close(self) -> None:
+        self.end()
+        self._cluster.open_snapshots.remove(self)
         if self._turns:
             self._turns.release(self._turns.held)
 
-    async def _send_writes(self) -> int:
+    async def _send_writes(self, deadline: float) -> int:
         values, turns = self._writes.values, self._turns
         request = Request(timestamp=self._start)
         order = request.coordinate
@@ -210,7 +218,7 @@ class Attempt:
                 write.value = pack(value)
             if key in held:
                 write.turn = True
-        response = await self._cluster.commit(request, self._generation, keys[0])
+        response = await self._cluster.commit(request, self._generation, keys[0], deadline)
         if response.code == OK:
             return int(response.timestamp)
         if turns and response.coordinated.HasField("refused"):
@@ -228,31 +236,37 @@ class Attempt:
         # A stored value is never empty.
         return unpack(stored) if (stored := found.value) else None
 
-    async def _read(self, keys: list[Key]) -> Message:
+    async def _read(self, keys: list[Key], deadline: float) -> Message:
         request = Request()
         read = request.coordinate.read
         read.SetInParent()
         for row, column in keys:
             read.keys.add(row=row, column=column)
         if not self._start:
-            async with self._starting:
+            async with _held(self._starting, deadline):
                 if not self._start and self._at is not None:
-                    await self._start_at(self._at)
+                    await self._start_at(self._at, deadline)
                 elif not self._start:
-                    return (await self._read_first(request)).coordinated.found
-        return (await self._ask(request)).coordinated.found
+                    return (await self._read_first(request, deadline)).coordinated.found
+        return (await self._ask(request, deadline)).coordinated.found
 
-    async def _start_at(self, timestamp: int) -> None:
-        newest = (await self._ask_for_start(Request(coordinate={"read": {}}))).timestamp
+    async def _start_at(self, timestamp: int, deadline: float) -> None:
+        newest = (await self._ask_for_start(Request(coordinate={"read": {}}), deadline)).timestamp
         if not 0 < timestamp <= newest:
             raise ValueError(f"{timestamp} is no timestamp, or is in the future: the newest is {newest}")
-        self._hold(timestamp)
+        try:
+            await self._cluster.report_open(timestamp, self._generation, deadline)
+        except RecoveredError:
+            await self._start_at(timestamp, deadline)
+        else:
+            self._hold(timestamp)
 
     def _hold(self, start: int) -> None:
         self._open_writes()
-        self._start = self._cluster.open_snapshots[id(self)] = start
+        self._start = start
+        self._cluster.open_snapshots.add(self, start)
 
-    async def _read_first(self, request: Message) -> Message:
+    async def _read_first(self, request: Message, deadline: float) -> Message:
         self._open_writes()
         turns = self._turns
         if turns and turns.wanted:
@@ -260,40 +274,44 @@ class Attempt:
             for row, column in turns.wanted:
                 request.coordinate.read.turns.add(row=row, column=column)
             turns.held = set(turns.wanted)
-            response = await self._ask_for_start(request)
+            response = await self._ask_for_start(request, deadline)
         else:
-            async with self._admission:
-                response = await self._ask_for_start(request)
+            async with _held(self._admission, deadline):
+                response = await self._ask_for_start(request, deadline)
         self._hold(response.timestamp)
         return response
 
-    async def _ask_for_start(self, request: Message) -> Message:
+    async def _ask_for_start(self, request: Message, deadline: float) -> Message:
         if not self._cluster.generation:
             # Another task is still opening the store.
-            await self._cluster.find_nodes()
+            await self._cluster.find_nodes(deadline)
         while True:
             self._generation = self._cluster.generation
             try:
-                response = await self._ask(request)
+                response = await self._ask(request, deadline)
             except RecoveredError:
                 self.beaten = False
             else:
                 self._cluster.note_issued(self._generation, response.timestamp)
                 return response
 
-    async def _page(self, page: dict[str, Any], resume: bytes) -> Message:
-        await self.start()
-        return await self._ask(Request(coordinate={"page": {**page, "resume": resume}}))
+    async def _page(self, page: dict[str, Any], resume: bytes, deadline: float | None = None) -> Message:
+        deadline = deadline or self._cluster.deadline()
+        await self.start(deadline)
+        return await self._ask(Request(coordinate={"page": {**page, "resume": resume}}), deadline)
 
-    async def _ask(self, request: Message) -> Message:
+    async def _ask(self, request: Message, deadline: float) -> Message:
         self._open_writes()
         request.timestamp = self._start
         try:
-            response = await self._cluster.call(request, self._generation)
+            response = await self._cluster.call(request, self._generation, deadline)
             if response.code != OK:
                 raise failure(response)
         except TooOldError:
             self.beaten = True
+            if not request.coordinate.page.since:
+                # Only the oldest snapshot is reported, so this one would hide the sound ones.
+                self._cluster.open_snapshots.remove(self)
             raise
         return response
 
@@ -324,6 +342,19 @@ class Attempts:
             if self._failures > _FREE_FAILURES:
                 await back_off(self._failures - _FREE_FAILURES)
         return True
+
+
+@contextlib.asynccontextmanager
+async def _held(place: asyncio.Lock | asyncio.Semaphore, deadline: float) -> AsyncIterator[None]:
+    try:
+        async with asyncio.timeout_at(deadline if place.locked() else None):
+            await place.acquire()
+    except TimeoutError:
+        raise UnavailableError("timed out behind this store's other reads") from None
+    try:
+        yield
+    finally:
+        place.release()
 
 
 def _naming(row_prefix: Name, column_prefix: Name) -> Callable[[bytes], Name]:

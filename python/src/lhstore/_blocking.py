@@ -1,10 +1,8 @@
 """The calls that block. Each runs on the store's own event loop, and a transaction's function on the caller's thread."""
 
-import asyncio
 import inspect
 import os
-import threading
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from typing import AnyStr, Self, TypeVar, overload
 
@@ -12,6 +10,7 @@ from lhstore import aio
 from lhstore._attempt import Attempt, K
 from lhstore._encoding import Name
 from lhstore._listing import BlockingListing
+from lhstore._loop_thread import LoopThread
 
 T = TypeVar("T")
 
@@ -30,57 +29,10 @@ def connect(
     return Store(aio.connect(addresses, tls=tls, timeout=timeout))
 
 
-class _LoopThread:
-    def __init__(self) -> None:
-        self.stopped = False
-        self._process = os.getpid()
-        self._lock = threading.Lock()
-        self._loop = asyncio.new_event_loop()
-        self._thread = threading.Thread(target=self._loop.run_forever, name="lhstore", daemon=True)
-        self._thread.start()
-
-    @property
-    def usable(self) -> bool:
-        return not self.stopped and self._process == os.getpid()
-
-    def run(self, call: Callable[[], Awaitable[T]]) -> T:
-        async def awaited() -> T:
-            return await call()
-
-        if self._process != os.getpid():
-            raise RuntimeError("a store does not survive a fork: connect in each process")
-        with self._lock:
-            if self.stopped:
-                raise RuntimeError("the store is closed")
-            future = asyncio.run_coroutine_threadsafe(awaited(), self._loop)
-        try:
-            return future.result()
-        finally:
-            # It is still running if the wait was interrupted.
-            future.cancel()
-
-    def stop(self, last: Callable[[], Awaitable[None]]) -> None:
-        async def finish() -> None:
-            await last()
-            # Other threads' calls now fail, and must be told so before the loop ends.
-            await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()}, return_exceptions=True)
-
-        if not self.usable:
-            return
-        with self._lock:
-            if self.stopped:
-                return
-            self.stopped = True
-        asyncio.run_coroutine_threadsafe(finish(), self._loop).result()
-        self._loop.call_soon_threadsafe(self._loop.stop)
-        self._thread.join()
-        self._loop.close()
-
-
 class Snapshot:
     """The keys as of one timestamp. Close it: an open one keeps old versions from being cleaned up."""
 
-    def __init__(self, attempt: Attempt, loop: _LoopThread) -> None:
+    def __init__(self, attempt: Attempt, loop: LoopThread) -> None:
         self._attempt = attempt
         self._loop = loop
 
@@ -129,8 +81,8 @@ class Snapshot:
         return BlockingListing(self._attempt.changes(since, row_prefix, column_prefix), self._loop.run)
 
     def close(self) -> None:
-        if self._loop.usable:
-            self._loop.run(aio.Snapshot(self._attempt).close)
+        self._attempt.end()
+        self._loop.post(self._attempt.close)
 
     def __enter__(self) -> Self:
         return self
@@ -163,7 +115,7 @@ class Store:
 
     def __init__(self, store: aio.Store) -> None:
         self._store = store
-        self._loop = _LoopThread()
+        self._loop = LoopThread()
         try:
             self._loop.run(lambda: store)
         except BaseException:

@@ -1,4 +1,4 @@
-"""Gets each request answered by some node: failover, resending, generations, and the holding of open snapshots."""
+"""Gets each request answered by some node: failover, resending and generations."""
 
 import asyncio
 import contextlib
@@ -11,13 +11,14 @@ from typing import Any
 from lhstore._connection import TICK_SECONDS, Connection, load_tls, split_address
 from lhstore._encoding import Key, write_handle
 from lhstore._errors import ConflictError, Error, RefusedError, TooOldError, UnavailableError, UnknownOutcomeError
+from lhstore._names import Names
 from lhstore._schema import CONFLICT, OK, REFUSALS, ROLLED_BACK, TOO_OLD, UNDECIDED, Message, Request
+from lhstore._snapshots import REPORT_SECONDS, OpenSnapshots
 
 _PATIENCE_SECONDS = 1.5
-_HOLD_SECONDS = 2.0
 _SPREAD_SECONDS = 60.0
 _LONGEST_MILLIS = 30_000
-#: Of the timeout. The rest is for learning the outcome.
+#: Of the time that is left. The rest is for learning the outcome.
 _COMMIT_SHARE = 0.8
 #: Of the time that is left. The rest is for the coordinator's answer to arrive.
 _COORDINATOR_SHARE = 0.85
@@ -58,8 +59,8 @@ class Cluster:
         #: highest from earlier generations, whose oracle may have been ahead of this one's.
         self._lowest_issued = math.inf
         self._highest_issued = self._highest_ended = 0
-        #: The timestamp of each open snapshot, by its `id`.
-        self.open_snapshots: dict[int, int] = {}
+        self.open_snapshots = OpenSnapshots()
+        self._names = Names()
         self._seeds = addresses
         self._addresses = random.sample(addresses, len(addresses))
         self._tls_folder = tls
@@ -76,7 +77,7 @@ class Cluster:
         self._spawn(self._tick())
         await self.find_nodes()
         self._spawn(self._keep_spread())
-        self._spawn(self._hold_snapshots())
+        self._spawn(self.open_snapshots.keep_reporting(self._report_oldest))
 
     async def close(self) -> None:
         self._closed = True
@@ -90,12 +91,18 @@ class Cluster:
             raise RuntimeError("the store is closed, was never awaited, or belongs to another event loop")
         return self._loop.time()
 
+    def deadline(self) -> float:
+        """Of a call that begins now."""
+        return self.now() + self.timeout
+
     async def call(
-        self, request: Message, generation: int | None, seconds: float | None = None, doubt: Doubt | None = None
+        self, request: Message, generation: int | None, deadline: float | None = None, doubt: Doubt | None = None
     ) -> Message:
         """Gives a final answer, which may be a refusal. With a `generation`, only that one is asked."""
         now = self.now()
-        deadline = now + (seconds or self.timeout)
+        deadline = deadline or self.deadline()
+        if now >= deadline:
+            raise UnavailableError("timed out before the next request could be sent")
         patience = _PATIENCE_SECONDS + (request.ByteSize() / (1 << 20) if doubt else 0)
         failures = 0
         trouble = ""
@@ -131,18 +138,17 @@ class Cluster:
                 await asyncio.sleep(min(delay, deadline - self.now()))
                 request.coordinate.waited = True
             else:
-                if self._addresses[0] == connection.address:
-                    self._addresses.append(self._addresses.pop(0))
                 failures += 1
                 await back_off(failures)
             if self._closed or (now := self.now()) >= deadline:
                 raise UnavailableError(f"timed out: {trouble}")
 
-    async def commit(self, request: Message, generation: int, primary: Key) -> Message:
+    async def commit(self, request: Message, generation: int, primary: Key, deadline: float) -> Message:
         """Gives an answer that is true of every copy that was sent. Any error but UnknownOutcomeError means no commit."""
         doubt = Doubt()
+        now = self.now()
         try:
-            response = await self.call(request, generation, self.timeout * _COMMIT_SHARE, doubt)
+            response = await self.call(request, generation, now + (deadline - now) * _COMMIT_SHARE, doubt)
             if not doubt.raised or response.code in (OK, CONFLICT, ROLLED_BACK):
                 return response
             cause = failure(response)
@@ -152,20 +158,18 @@ class Cluster:
             cause = e
         if not self._closed:
             with contextlib.suppress(Error):
-                response = await self.outcome(
-                    request.timestamp, primary, generation, self.timeout * (1 - _COMMIT_SHARE)
-                )
+                response = await self.outcome(request.timestamp, primary, generation, deadline)
                 if response.code in (OK, ROLLED_BACK):
                     response.detail = str(cause)
                     return response
         handle = write_handle(generation, request.timestamp, primary)
         raise UnknownOutcomeError(f"the transaction may have committed: {cause}", handle) from cause
 
-    async def outcome(self, start: int, primary: Key, generation: int | None, seconds: float | None = None) -> Message:
+    async def outcome(self, start: int, primary: Key, generation: int | None, deadline: float) -> Message:
         request = Request(
             timestamp=start, coordinate={"outcome": {"primary": {"row": primary[0], "column": primary[1]}}}
         )
-        return await self.call(request, generation, seconds)
+        return await self.call(request, generation, deadline)
 
     def post(self, request: Message) -> None:
         """For advice that may be lost."""
@@ -180,8 +184,14 @@ class Cluster:
                 # Renewed files count from the next connection on, once they are all there.
                 with contextlib.suppress(ValueError):
                     self._tls = load_tls(self._tls_folder)
-            connection = self._connections[address] = Connection(address, self._tls, self._believe)
+            connection = Connection(address, self._tls, self._names, self._believe, self._leave_if_failed)
+            self._connections[address] = connection
         return connection
+
+    def _leave_if_failed(self, address: str, response: Message | None) -> None:
+        served = response is not None and (response.code in _FINAL or response.coordinated.start_delay_millis)
+        if not served and self._addresses[0] == address:
+            self._addresses.append(self._addresses.pop(0))
 
     def note_issued(self, generation: int, timestamp: int) -> None:
         if generation == self.generation:
@@ -219,12 +229,12 @@ class Cluster:
         while True:
             await asyncio.sleep(TICK_SECONDS)
             self._connections = {address: c for address, c in self._connections.items() if not c.closed}
-            for address, connection in self._connections.items():
+            for address, connection in list(self._connections.items()):
                 connection.tick(self.generation, wanted=address == self._addresses[0])
 
-    async def find_nodes(self) -> None:
+    async def find_nodes(self, deadline: float | None = None) -> None:
         """Learns the nodes and picks one at random, so that clients with the same addresses load all alike."""
-        response = await self.call(Request(coordinate={"nodes": {}}), None)
+        response = await self.call(Request(coordinate={"nodes": {}}), None, deadline)
         if response.code != OK:
             raise failure(response)
         nodes = list(response.coordinated.nodes)
@@ -234,17 +244,11 @@ class Cluster:
     async def _keep_spread(self) -> None:
         while True:
             await asyncio.sleep(_SPREAD_SECONDS * random.uniform(0.5, 1.5))
-            with contextlib.suppress(Error):
+            with contextlib.suppress(Exception):
                 await self.find_nodes()
 
-    async def _hold_snapshots(self) -> None:
-        before = reported = 0
-        due = 0.0
-        while True:
-            await asyncio.sleep(TICK_SECONDS)
-            oldest = min(self.open_snapshots.values(), default=0)
-            if oldest and oldest == before and (oldest != reported or self.now() >= due):
-                with contextlib.suppress(Error):
-                    await self.call(Request(timestamps={"oldest_open": oldest}), self.generation, _HOLD_SECONDS)
-                    reported, due = oldest, self.now() + _HOLD_SECONDS
-            before = oldest
+    async def report_open(self, timestamp: int, generation: int, deadline: float) -> Message:
+        return await self.call(Request(timestamps={"oldest_open": timestamp}), generation, deadline)
+
+    async def _report_oldest(self, timestamp: int) -> None:
+        await self.report_open(timestamp, self.generation, self.now() + REPORT_SECONDS)

@@ -1,6 +1,7 @@
 """One connection to one node: frames, the matching of answers to requests, and pings."""
 
 import asyncio
+import contextlib
 import ssl
 import struct
 from collections.abc import Callable
@@ -12,6 +13,7 @@ import google_crc32c
 from google.protobuf.message import DecodeError
 
 from lhstore._errors import LimitError
+from lhstore._names import Names
 from lhstore._schema import OK, UNSUPPORTED, Frame, Message, Request
 
 TICK_SECONDS = 0.1
@@ -55,13 +57,24 @@ class _Pending:
 class Connection(asyncio.Protocol):
     """Takes requests at once, and sends all those of one turn of the event loop in one frame."""
 
-    def __init__(self, address: str, tls: ssl.SSLContext | None, believe: Callable[[Message], bool]) -> None:
+    def __init__(
+        self,
+        address: str,
+        tls: ssl.SSLContext | None,
+        names: Names,
+        believe: Callable[[Message], bool],
+        answered: Callable[[str, Message | None], None],
+    ) -> None:
+        """`answered` hears how each request ended, even if its caller has stopped waiting."""
         self.address = address
         self.closed = False
         self.trouble = "no answer"
         #: It failed in a way that says the two ends are set up differently.
         self.mismatched = False
+        self._names = names
+        self._peer: tuple[str, int] | None = None
         self._believe = believe
+        self._answered = answered
         self._loop = asyncio.get_running_loop()
         self._transport: asyncio.Transport | None = None
         self._pending: dict[int, _Pending] = {}
@@ -77,9 +90,18 @@ class Connection(asyncio.Protocol):
 
     async def _open(self, tls: ssl.SSLContext | None) -> None:
         try:
-            await self._loop.create_connection(lambda: self, *split_address(self.address), ssl=tls)
-        except (OSError, ValueError) as e:
+            peers = await self._names.look_up(*split_address(self.address))
+            for self._peer in peers[:-1]:
+                with contextlib.suppress(OSError):
+                    return await self._connect(self._peer, tls)
+            self._peer = peers[-1]
+            await self._connect(self._peer, tls)
+        except (OSError, ValueError, RuntimeError) as e:
             self.connection_lost(e)
+
+    async def _connect(self, peer: tuple[str, int], tls: ssl.SSLContext | None) -> None:
+        # By number, TLS sends no server name. A node refuses some names that are valid in DNS.
+        await self._loop.create_connection(lambda: self, *peer, ssl=tls)
 
     @property
     def may_have_sent(self) -> bool:
@@ -140,7 +162,12 @@ class Connection(asyncio.Protocol):
 
     def _answer(self, request_id: int, response: Message | None) -> None:
         pending = self._pending.pop(request_id, None)
-        if pending is not None and not pending.answer.done():
+        if pending is None:
+            return
+        if response is None and self._peer:
+            self._names.note_failure(self._peer)
+        self._answered(self.address, response)
+        if not pending.answer.done():
             pending.answer.set_result(response)
 
     def close(self, trouble: str, mismatched: bool = False) -> None:

@@ -159,11 +159,12 @@ class Store(_Resource):
 
     async def outcome(self, handle: str) -> int | None:
         generation, start, primary = read_handle(handle)
+        deadline = self._cluster.deadline()
         if generation != self._cluster.generation:
-            await self._cluster.find_nodes()
+            await self._cluster.find_nodes(deadline)
         if generation != self._cluster.generation and generation not in self._cluster.earlier_generations:
             raise ValueError("the handle is from another cluster, so this one can't tell whether it committed")
-        response = await self._cluster.outcome(start, primary, None)
+        response = await self._cluster.outcome(start, primary, None, deadline)
         if response.code not in (OK, ROLLED_BACK):
             raise failure(response)
         return int(response.timestamp) if response.code == OK else None
