@@ -32,4 +32,4 @@ if the observer exists, and so do `configure` with no option and `Admin.configur
 ## What is left
 
 Until a cluster has level 4, and from a client of 0.3.0 or earlier, orders have no stamp, and a late copy still takes effect. Nothing in such a copy tells it from a new order.
-An order that timed out may take effect after a later one about another thing.
+An order whose command was killed can take effect until its timeout, even after a later one about another thing.

@@ -14,7 +14,7 @@ Only the fence was checked.
 
 ## Fix
 
-The control group refuses a timestamp below that of the last whole restore in its table. After a refill or a recovery the other buckets still answer, so a hold is allowed.
+The control group refuses a timestamp below that of the last whole restore in its table. [Another fix](hold-from-before-recovery.md) covers refills and recoveries.
 
 ## Test
 

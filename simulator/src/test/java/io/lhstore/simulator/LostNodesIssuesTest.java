@@ -2,6 +2,7 @@ package io.lhstore.simulator;
 
 import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -14,6 +15,7 @@ import io.lhstore.simulator.world.Hardware;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 /** Open bugs around nodes that are down, come back with old disks, or are given up. */
 class LostNodesIssuesTest extends Script {
@@ -77,7 +79,7 @@ class LostNodesIssuesTest extends Script {
         assertThat(holders).as("the bucket's replicas").hasSize(2);
     }
 
-    @KnownIssue("the answer to the hold")
+    @Test
     void aTimestampThatARecoveryMadeUnreadableCannotBeHeld() {
         controlNodes = 3;
         start(3, 1);
@@ -87,9 +89,8 @@ class LostNodesIssuesTest extends Script {
         addTwoNodes();
         assertThat(send(getAt(KEY, before)).getCode()).isEqualTo(Response.Code.TOO_OLD);
 
-        assertThat(send(holdOrder("h", before)).getCode())
-                .as("the answer to the hold")
-                .isEqualTo(Response.Code.INVALID);
+        assertThatThrownBy(() -> send(holdOrder("h", before))).hasMessageContaining("too old to hold");
+        assertThat(send(holdOrder("h", timestamp())).getHoldsList()).hasSize(1);
     }
 
     @KnownIssue("it has joined or ended")

@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.Orders;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -184,7 +183,7 @@ class OrderFaultsTest extends Script {
         repair.run();
     }
 
-    @KnownIssue("the retention time")
+    @Test
     void anOrderThatTimedOutDoesNotFollowALaterOneAboutAnotherThing() {
         Request shorten = timedOut(configure(2000, 0));
         give(hold("h", timestamp(), DAY));
@@ -193,6 +192,18 @@ class OrderFaultsTest extends Script {
         assertThat(deliver(shorten).getParameters().getRetentionMillis())
                 .as("the retention time")
                 .isEqualTo(retentionMillis);
+    }
+
+    @Test
+    void anOrderThatTimedOutIsNotTakenByTheNextLeader() {
+        Request shorten = timedOut(configure(2000, 0));
+        Host leader = leader(Groups.CONTROL);
+        leader.crash();
+        seconds(5);
+        leader.start();
+        give(hold("h", timestamp(), DAY));
+
+        assertThat(deliver(shorten).getParameters().getRetentionMillis()).isEqualTo(retentionMillis);
     }
 
     private CompletableFuture<Response> begin(AdminRequest.Builder order, long millis) {

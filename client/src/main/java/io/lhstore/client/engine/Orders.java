@@ -4,6 +4,7 @@ import io.lhstore.client.RefusedException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Moment;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Stamp;
@@ -11,7 +12,7 @@ import io.lhstore.protocol.wire.Table;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
-/** Gives the control group orders that take effect at most once, and never after a later one about the same thing. */
+/** Gives the control group orders that take effect at most once, never after a later one about the same thing, and never once their time is up. */
 public final class Orders {
     /** An order has no stamp until the cluster has feature level 4. Its OK may then come before it is durable. */
     public record Answer(Response response, boolean stamped) {}
@@ -32,25 +33,33 @@ public final class Orders {
 
     /** The confirmed table without members and placements, or an empty one until the cluster has feature level 4. */
     public CompletableFuture<Table> header() {
+        return confirmed().thenApply(Response::getTable);
+    }
+
+    private CompletableFuture<Response> confirmed() {
         Request.FetchTable.Builder fetch = Request.FetchTable.newBuilder()
                 .setSince(Long.MAX_VALUE)
                 .setPage(0)
                 .setConfirmed(true);
         return engine.call(Request.newBuilder().setFetchTable(fetch), deadline)
-                .thenApply(Response::getTable)
                 .exceptionallyCompose(failure -> Engine.cause(failure) instanceof RefusedException
-                        ? CompletableFuture.completedFuture(Table.getDefaultInstance())
+                        ? CompletableFuture.completedFuture(Response.getDefaultInstance())
                         : CompletableFuture.failedFuture(failure))
-                .thenApply(table -> table.getFeatureLevel() >= Operation.CONFIRM_TABLE.featureLevel()
-                        ? table
-                        : Table.getDefaultInstance());
+                .thenApply(answer -> answer.getTable().getFeatureLevel() >= Operation.CONFIRM_TABLE.featureLevel()
+                        ? answer
+                        : Response.getDefaultInstance());
     }
 
     private CompletableFuture<Answer> give(AdminRequest order, long id) {
-        return header().thenCompose(table -> {
+        return confirmed().thenCompose(header -> {
+            Table table = header.getTable();
             AdminRequest.Builder sent = order.toBuilder();
             if (table.getVersion() != 0) {
-                sent.setStamp(Stamp.newBuilder().setId(id).setSeen(table.getVersion()));
+                Moment then = header.getMoment();
+                sent.setStamp(Stamp.newBuilder()
+                        .setId(id)
+                        .setSeen(table.getVersion())
+                        .setUntil(then.toBuilder().setMillis(then.getMillis() + deadline - engine.timers.now())));
             }
             return engine.call(Request.newBuilder().setAdmin(sent), deadline)
                     .thenCompose(response -> switch (response.getCode()) {

@@ -38,11 +38,11 @@ public final class ControlService implements Service {
         this.tenure = tenure;
         context = tenure.context();
         controller = new Controller(layout, context.settings, context.random, context.now());
-        desk = new OrderDesk(layout, archives, controller, tenure);
         crews = new Crews(context.now());
         recovery = new RecoveryJob(layout, tenure);
         oldRestore = new OldRestore(layout, tenure.context().questions::add);
         id = context.random.nextLong() | 1;
+        desk = new OrderDesk(layout, archives, controller, tenure, id);
     }
 
     /** Differs between tenures, since each starts with no facts. */
@@ -80,8 +80,9 @@ public final class ControlService implements Service {
         if (call.request().hasFetchTable()) {
             Request.FetchTable fetch = call.request().getFetchTable();
             int most = TablePages.placementsIn(context.settings.getInt(Setting.BATCH_BYTES));
-            tenure.confirm(() ->
-                    call.reply(Response.newBuilder().setTable(layout.page(fetch.getSince(), fetch.getPage(), most))));
+            tenure.confirm(() -> call.reply(Response.newBuilder()
+                    .setTable(layout.page(fetch.getSince(), fetch.getPage(), most))
+                    .setMoment(desk.moment())));
             return;
         }
         AdminRequest order = call.request().getAdmin();

@@ -36,13 +36,18 @@ final class Horizons {
         return allHeard.getAsBoolean();
     }
 
+    /** Below this, a restore or a recovery has ended the history of some bucket. */
+    long highest() {
+        return Stream.concat(layout.recovery().getEarlierList().stream(), Stream.of(layout.recovery()))
+                .filter(plan -> plan.getGroupsList().stream().anyMatch(lost -> Groups.isBucket(lost.getGroup())))
+                .mapToLong(RecoveryPlan::getTimestamp)
+                .reduce(highest, Math::max);
+    }
+
     /** Why some bucket can't answer that snapshot, or null. */
     @Nullable
     String lack(long snapshot) {
-        long oldest = Stream.concat(layout.recovery().getEarlierList().stream(), Stream.of(layout.recovery()))
-                .filter(plan -> plan.getGroupsList().stream().anyMatch(lost -> Groups.isBucket(lost.getGroup())))
-                .mapToLong(RecoveryPlan::getTimestamp)
-                .reduce(Math.max(fence.getAsLong(), highest), Math::max);
+        long oldest = Math.max(fence.getAsLong(), highest());
         if (snapshot < oldest) {
             return "timestamp " + snapshot + " is too old: history is kept from " + oldest
                     + " on. A hold keeps more of it, though not through a restore or a recovery";

@@ -31,6 +31,7 @@ final class Jobs {
 
     private static final int ORDERS_LEVEL = 4;
 
+    final Horizons horizons;
     private final Layout layout;
     private final Roster roster;
     private final RestorePhases restore;
@@ -40,6 +41,7 @@ final class Jobs {
 
     Jobs(Layout layout, Roster roster, ObserverCatalog catalog, SweepPasses sweep) {
         this.sweep = sweep;
+        horizons = sweep.horizons;
         this.layout = layout;
         this.roster = roster;
         restore = new RestorePhases(layout, catalog);

@@ -6,7 +6,9 @@ import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Archive;
 import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.HoldOrder;
 import io.lhstore.protocol.wire.JobOrder;
+import io.lhstore.protocol.wire.Moment;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,16 +21,25 @@ final class OrderDesk {
     private final Archives archives;
     private final Controller controller;
     private final Tenure tenure;
+    private final long tenureId;
     private final Receipts receipts;
     private final List<Waiting> undrafted = new ArrayList<>();
     private final List<Waiting> drafted = new ArrayList<>();
 
-    OrderDesk(Layout layout, Archives archives, Controller controller, Tenure tenure) {
+    OrderDesk(Layout layout, Archives archives, Controller controller, Tenure tenure, long tenureId) {
+        this.tenureId = tenureId;
         this.layout = layout;
         this.archives = archives;
         this.controller = controller;
         this.tenure = tenure;
         receipts = new Receipts(layout, archives);
+    }
+
+    Moment moment() {
+        return Moment.newBuilder()
+                .setTenure(tenureId)
+                .setMillis(tenure.context().clock.monotonic())
+                .build();
     }
 
     void serve(Call call) {
@@ -40,7 +51,7 @@ final class OrderDesk {
             receipts.overtake(order);
             undrafted.add(new Waiting(call, Response.newBuilder()));
         } else {
-            undrafted.add(new Waiting(call, receipts.admit(order, () -> carryOut(order))));
+            undrafted.add(new Waiting(call, receipts.admit(order, moment(), () -> carryOut(order))));
         }
     }
 
@@ -55,16 +66,25 @@ final class OrderDesk {
             return Receipts.answer(controller.jobs.grant(order.getJob()));
         } else if (order.hasHold()) {
             long timestamp = order.getHold().getTimestamp();
-            long horizon = controller.jobs.horizon();
+            long horizon = horizon(order.getHold());
             return Receipts.answer(
                     timestamp != 0 && timestamp < horizon
-                            ? "timestamp " + timestamp + " is too old to hold: the keys were restored at " + horizon
+                            ? "timestamp " + timestamp + " is too old to hold: keys were restored or recovered at "
+                                    + horizon
                             : controller.holds.grant(
                                     order.getHold(),
                                     controller.clock.steadyMillis(),
                                     tenure.context().clock.wall()));
         }
         return controller.onAdmin(order);
+    }
+
+    /** A backup that has read its snapshot must still be able to renew its hold, and to keep the deletions since. */
+    private long horizon(HoldOrder hold) {
+        boolean isNew =
+                controller.holds.all().stream().noneMatch(held -> held.getName().equals(hold.getName()));
+        return Math.max(
+                controller.jobs.horizon(), isNew && !hold.getDeletionsOnly() ? controller.jobs.horizons.highest() : 0);
     }
 
     /** The controller has drafted all that was ordered so far. Returns what must be logged with that. */

@@ -8,6 +8,7 @@ import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.SweepPlans;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.JobOrder;
+import io.lhstore.protocol.wire.Moment;
 import io.lhstore.protocol.wire.Receipt;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
@@ -43,7 +44,7 @@ final class Receipts {
     }
 
     /** Has the order carried out if it is due. The answer holds only once the next change is durable. */
-    Response.Builder admit(AdminRequest order, Supplier<Response.Builder> carryOut) {
+    Response.Builder admit(AdminRequest order, Moment now, Supplier<Response.Builder> carryOut) {
         long subject = subject(order);
         if (subject == 0 || !order.hasStamp()) {
             overtake(order);
@@ -73,6 +74,11 @@ final class Receipts {
             return since.stream().allMatch(receipt -> receipt.getContent() == content)
                     ? answer(since.getLast().getObjection())
                     : Response.newBuilder().setCode(Code.CONFLICT);
+        } else if (stamp.hasUntil()
+                && (stamp.getUntil().getTenure() != now.getTenure()
+                        || stamp.getUntil().getMillis() <= now.getMillis())) {
+            // Its sender may have given up, and gone on to other orders. One that still waits sends it again.
+            return Response.newBuilder().setCode(Code.CONFLICT);
         }
         Response.Builder answer = carryOut.get();
         if (answer.getCode() != Code.RETRY) {

@@ -42,7 +42,7 @@ final class SweepPasses implements JobKind {
 
     private final Layout layout;
     private final ObserverCatalog catalog;
-    private final Horizons horizons;
+    final Horizons horizons;
     private final LongSupplier clock;
     private final LongSupplier wallMillis;
 
