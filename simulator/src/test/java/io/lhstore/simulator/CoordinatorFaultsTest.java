@@ -9,7 +9,6 @@ import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.Options;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.Coordinated;
 import io.lhstore.protocol.wire.Frame;
@@ -356,7 +355,7 @@ class CoordinatorFaultsTest extends Script {
         return await(ask(cluster.hosts().get(node), request));
     }
 
-    @KnownIssue("the refusals that are counted")
+    @Test
     void aRefusedThirdForwardOfACoordinatedRequestIsCounted() {
         relays = 1;
         start(3, 1);

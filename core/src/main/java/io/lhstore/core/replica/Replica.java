@@ -44,6 +44,7 @@ public final class Replica {
     private final Replicas replicas;
     private final Context context;
     private final Raft raft;
+    private final long createdAt;
     private @Nullable Machine machine;
 
     /** The level of the range in which this replica, and no other, may have rows. */
@@ -76,6 +77,7 @@ public final class Replica {
         this.group = group;
         this.replicas = replicas;
         this.context = context;
+        createdAt = context.now();
         ReplicaHost host = new ReplicaHost(this, context, replicas);
         raft = new Raft(group, context.self(), state, true, host, replicas.tuning, context.random);
     }
@@ -330,6 +332,13 @@ public final class Replica {
         return knownLeader == 0
                 && leaderChangedAt > 0
                 && context.now() - leaderChangedAt < replicas.tuning.electionMillis();
+    }
+
+    /** Whether it has known no leader for longer than an election takes. There may be one that it can't hear. */
+    public boolean isLeaderless() {
+        return knownLeader == 0
+                && raft.leaderId() == 0
+                && context.now() - Math.max(createdAt, leaderChangedAt) >= replicas.tuning.electionMillis();
     }
 
     /** Whether it has nothing to do at a heartbeat, and holds neither locks nor log entries in memory. */

@@ -7,6 +7,7 @@ import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.Range;
@@ -15,11 +16,19 @@ import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.Request;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The best that this node knows of which group a request is for, and who leads it. */
 public final class Directory {
+    private static final long MISS_MILLIS = 30_000;
+
+    /** The last node that got a group's request no nearer to its leader. */
+    private record Miss(int node, long at) {}
+
+    final Links links;
     private final PeerContext context;
     private final Replicas replicas;
     private final boolean paperForwarding;
@@ -27,9 +36,12 @@ public final class Directory {
     /** For the control group and the oracle only: a remembered bucket leader could cost a forward. */
     private final Int2IntMap lastLeaders = new Int2IntOpenHashMap();
 
+    private final Map<Integer, Miss> misses = new HashMap<>();
+
     public Directory(PeerContext context, Replicas replicas) {
         this.context = context;
         this.replicas = replicas;
+        links = new Links(context);
         paperForwarding = context.settings.isOn(Setting.PAPER_FORWARDING);
     }
 
@@ -44,7 +56,9 @@ public final class Directory {
                 return installing.raft().leaderId();
             }
             int last = lastLeaders.get(group);
-            return last != 0 && isUsable(last) ? last : firstUsable(context.layout.replicas(group));
+            return last != 0 && last != missed(group) && isUsable(last)
+                    ? last
+                    : firstUsable(group, context.layout.replicas(group));
         }
         if (replica.raft().leaderId() != 0) {
             return replica.raft().leaderId();
@@ -55,11 +69,53 @@ public final class Directory {
                         && !replica.awaitsSuccessor()
                         && placement.getTargetCount() > 0
                         && !placement.getTargetList().contains(context.self())
-                ? firstUsable(placement.getTargetList())
+                ? firstUsable(group, placement.getTargetList())
                 : context.self();
     }
 
+    /**
+     * As {@link #leaderOf}, for a request that has both its forwards left. If this node's replica hears no leader, or the
+     * leader does not hear this node, another replica may be in touch with both.
+     */
+    int wayTo(int group) {
+        int leader = leaderOf(group);
+        Replica replica = replica(group);
+        if (replica == null || !(leader == context.self() ? replica.isLeaderless() : links.isBroken(leader))) {
+            return leader;
+        }
+        int other = firstUsable(group, replica.raft().configuration().getVotersList());
+        return isReachable(other) ? other : leader;
+    }
+
+    /** Whether the request's group should have its data here, but has neither that nor a leader that this node knows. */
+    boolean isMissing(int group, Request request) {
+        Placement placement = context.layout.placement(group);
+        Replica blank = replicas.find(group);
+        return Groups.isBucket(group)
+                && placement != null
+                && placement.getTargetCount() == 0
+                && Layout.names(placement, context.self())
+                && (blank == null || blank.raft().leaderId() == 0)
+                && replicas.holding(Keys.position(request.getKey())) == null;
+    }
+
+    void miss(int group, int node) {
+        misses.put(group, new Miss(node, context.now()));
+    }
+
+    private int missed(int group) {
+        Miss miss = misses.get(group);
+        if (miss != null && context.now() - miss.at > MISS_MILLIS) {
+            misses.remove(group);
+            return 0;
+        }
+        return miss == null ? 0 : miss.node;
+    }
+
     public void learn(int group, int leader) {
+        if (leader == missed(group)) {
+            misses.remove(group);
+        }
         if (!Groups.isBucket(group) && leader != 0) {
             lastLeaders.put(group, leader);
         }
@@ -116,25 +172,39 @@ public final class Directory {
         return range != null && range.contains(position);
     }
 
-    private int firstUsable(List<Integer> nodes) {
+    /** Begins after the last miss. That, and what the table says, only order the choices. */
+    private int firstUsable(int group, List<Integer> nodes) {
+        int missed = missed(group);
+        int first = nodes.indexOf(missed) + 1;
+        int reachable = 0;
         int fallback = 0;
-        for (int node : nodes) {
-            if (isUsable(node)) {
+        for (int i = 0; i < nodes.size(); i++) {
+            int node = nodes.get((first + i) % nodes.size());
+            if (node != missed && isUsable(node)) {
                 return node;
+            }
+            if (reachable == 0 && isReachable(node)) {
+                reachable = node;
             }
             if (node != context.self() && (fallback == 0 || context.random.nextBoolean())) {
                 fallback = node;
             }
         }
-        return fallback;
+        return reachable != 0 ? reachable : fallback;
     }
 
     private boolean isUsable(int node) {
         Member member = context.layout.member(node);
+        return member != null && member.getState() != Member.State.DOWN && isReachable(node);
+    }
+
+    /** The table calls a node down if the control group does not hear it, which says nothing of this node's link. */
+    private boolean isReachable(int node) {
+        Member member = context.layout.member(node);
         return node != context.self()
                 && member != null
-                && member.getState() != Member.State.DOWN
                 && member.getState() != Member.State.REMOVED
-                && !context.peers.isSuspect(node, context.now());
+                && !context.peers.isSuspect(node, context.now())
+                && !links.isBroken(node);
     }
 }

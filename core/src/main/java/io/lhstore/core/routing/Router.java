@@ -81,14 +81,25 @@ public final class Router {
     public void answered(Response response) {
         RoutedCall call = forwarded.get(response.getId());
         if (call == null) {
+            directory.links.answered(response.getId());
             return;
         }
         directory.learn(call.group, response.getRoute().getLeader());
+        if (wasNoHelp(call, response)) {
+            directory.miss(call.group, call.forwardedTo);
+        }
         if (response.getRoute().getRefusedThird() && directory.leaderOf(call.group) == context.self()) {
             takeBack(call);
         } else {
             call.reply(response.toBuilder());
         }
+    }
+
+    /** Whether the node that it went to neither leads nor got it to the leader. */
+    private static boolean wasNoHelp(RoutedCall call, Response response) {
+        int leader = response.getRoute().getLeader();
+        boolean wentOn = response.getForwards() > call.request().getForwards() + 1;
+        return response.getCode() == Code.RETRY && leader != call.forwardedTo && (leader == 0 || !wentOn);
     }
 
     /**
@@ -142,12 +153,15 @@ public final class Router {
     }
 
     public void tick() {
+        directory.links.tick();
         calls.removeIf(RoutedCall::isAnswered);
         for (RoutedCall call : calls) {
             if (call.forwardedTo != 0) {
                 checkForward(call);
             } else if (context.now() - call.arrivedAt > waitMillis) {
                 call.reply(Code.RETRY, Waits.explain(call.group, directory.replica(call.group)));
+            } else if (call.via != null && call.via.isLeaderless() && mayGoRound(call)) {
+                route(call);
             }
         }
     }
@@ -176,6 +190,8 @@ public final class Router {
             response.getRouteBuilder()
                     .setAdjustedImage(Math.min(image, Lh.adjustedImage(addressed, Lh.bucketLevel(addressed, image))));
             countForwards(response);
+        } else if (call.source == Source.COORDINATOR && response.getRoute().getRefusedThird()) {
+            context.count(Counter.FORWARDS_REFUSED_THIRD);
         }
         call.answer.accept(response.setId(request.getId()));
     }
@@ -234,12 +250,26 @@ public final class Router {
                 return;
             }
         }
-        int leader = directory.leaderOf(call.group);
+        if (call.source == Source.PEER && replica == null && directory.isMissing(call.group, call.request())) {
+            call.reply(
+                    Code.RETRY,
+                    "node " + context.self() + " has no copy of " + Groups.name(call.group)
+                            + " yet, and hears from no leader of it");
+            return;
+        }
+        int leader = mayGoRound(call) ? directory.wayTo(call.group) : directory.leaderOf(call.group);
         if (leader == 0 || (leader != context.self() && mayBeAbandoned(call))) {
             call.reply(Code.RETRY, Waits.explain(call.group, replica));
         } else if (leader != context.self()) {
             forward(call, leader);
         }
+    }
+
+    /** A way round takes both forwards. A client that can be told the leader finds its own. */
+    private static boolean mayGoRound(RoutedCall call) {
+        return call.request().getForwards() == 0
+                && !call.takenBack
+                && (call.source != Source.CLIENT || (call.via != null && call.via.isLeaderless()));
     }
 
     /** What piled up during a pause has been sent elsewhere since, and would only be done twice. */
@@ -288,11 +318,14 @@ public final class Router {
     }
 
     /** A live node answers within the wait limit. One that shares a group with this one is never silent for long, and
-     * a node's own questions wait for no lock. */
+     * a node's own questions wait for no lock. A renewal waits for nothing, and is of no use late. */
     private void checkForward(RoutedCall call) {
         long waited = context.now() - call.forwardedAt;
         boolean promptlyExpected = call.via != null || !Groups.isBucket(call.group) || call.source == Source.SELF;
-        if (waited > waitMillis + silenceMillis || (promptlyExpected && waited > silenceMillis && isSilent(call))) {
+        boolean late = call.request().hasRenew() || (promptlyExpected && isSilent(call));
+        if (waited > waitMillis + silenceMillis || (late && waited > silenceMillis)) {
+            directory.links.unanswered(call.forwardedTo);
+            directory.miss(call.group, call.forwardedTo);
             if (isSilent(call)) {
                 context.peers.suspect(call.forwardedTo, context.now());
             }

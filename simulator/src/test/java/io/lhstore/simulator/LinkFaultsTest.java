@@ -1,0 +1,154 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.MILLI;
+import static io.lhstore.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.wire.Coordinate;
+import io.lhstore.protocol.wire.KeyName;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Wires;
+import io.lhstore.simulator.world.Wires.Port;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** One link fails, and stays so until all is checked. Every group keeps a quorum. */
+class LinkFaultsTest extends Script {
+    private static final int BUCKETS = 6;
+
+    private final List<Wires.Cut> cuts = new ArrayList<>();
+
+    @AfterEach
+    void mend() {
+        cuts.forEach(Wires.Cut::repair);
+    }
+
+    static List<Arguments> links() {
+        List<Arguments> links = new ArrayList<>();
+        for (int nodes : List.of(3, 5)) {
+            for (int from = 1; from <= nodes; from++) {
+                for (int to = 1; to <= nodes; to++) {
+                    if (from != to) {
+                        links.add(Arguments.of(nodes, from, to, false));
+                    }
+                    if (from < to) {
+                        links.add(Arguments.of(nodes, from, to, true));
+                    }
+                }
+            }
+        }
+        return links;
+    }
+
+    @ParameterizedTest(name = "{0} nodes, from {1} to {2}, and back: {3}")
+    @MethodSource("links")
+    void everyKeyCommitsAndDeadLocksGo(int nodes, int from, int to, boolean back) {
+        start(nodes, BUCKETS);
+        cut(cluster.host(from).port(), cluster.host(to).port());
+        if (back) {
+            cut(cluster.host(to).port(), cluster.host(from).port());
+        }
+        seconds(6);
+        assertAllIsServed("a");
+
+        // A new leader takes no writes until it has heard from the oracle.
+        Runnable comeBack = isolate(cluster.hosts().stream()
+                .filter(host -> id(host) != from && id(host) != to)
+                .findFirst()
+                .orElseThrow()
+                .port());
+        world.run(1500 * MILLI);
+        comeBack.run();
+        seconds(6);
+        assertAllIsServed("b");
+    }
+
+    private void assertAllIsServed(String name) {
+        for (int bucket = 0; bucket < BUCKETS; bucket++) {
+            soon("bucket " + bucket + " takes a write", write(someone, "v", keyIn(bucket, BUCKETS, name)));
+        }
+        for (Host host : cluster.hosts()) {
+            Request commit = coordinatedCommit(keys(name + "-through-" + id(host) + "-"));
+            assertThat(soon(
+                                    "node " + id(host) + " coordinates a commit",
+                                    on(
+                                            someone,
+                                            () -> someone.engine.call(
+                                                    host.self().getAddress(), commit, 30_000)))
+                            .getCode())
+                    .isEqualTo(Code.OK);
+        }
+        for (int primary = 0; primary < BUCKETS; primary++) {
+            long start = timestamp();
+            List<String> keys = keys(name + "-dead-" + primary + "-");
+            for (String key : keys) {
+                assertThat(send(prewrite(key, start, keys.get(primary), "dead")).getCode())
+                        .isEqualTo(Code.OK);
+            }
+        }
+        seconds(8);
+        assertThat(locks()).as("the dead writers' locks").isZero();
+    }
+
+    @Test
+    void replicasWithoutDataDoNotPassARequestAmongThemselves() {
+        controlNodes = 3;
+        replicas = 5;
+        start(5, 1);
+        put("a/", "v");
+        long snapshot = timestamp();
+        List<Host> holders =
+                cluster.layout.replicas(0).stream().map(cluster::host).toList();
+        List<Runnable> repairs =
+                holders.subList(2, 5).stream().map(host -> isolate(host.port())).toList();
+        holders.subList(0, 2).forEach(Script::restartEmpty);
+        seconds(5);
+
+        Response refusal = await(ask(holders.getFirst(), getAt("a/", snapshot)));
+
+        repairs.forEach(Runnable::run);
+        assertThat(refusal.getCode()).isEqualTo(Code.RETRY);
+        assertThat(refusal.getDetail()).contains("no copy of bucket 0");
+        assertThat(counter("forwards_refused_third")).isZero();
+    }
+
+    private Request coordinatedCommit(List<String> keys) {
+        Coordinate.Commit.Builder commit = Coordinate.Commit.newBuilder();
+        for (String key : keys) {
+            commit.addWritesBuilder()
+                    .setKey(KeyName.newBuilder().setRow(ByteString.copyFromUtf8(key.replace("/", ""))))
+                    .setValue(ByteString.copyFromUtf8("v"));
+        }
+        return Request.newBuilder()
+                .setTimestamp(timestamp())
+                .setCoordinate(Coordinate.newBuilder().setCommit(commit))
+                .build();
+    }
+
+    /** One in each bucket. */
+    private static List<String> keys(String name) {
+        return IntStream.range(0, BUCKETS)
+                .mapToObj(bucket -> keyIn(bucket, BUCKETS, name))
+                .toList();
+    }
+
+    private <T> T soon(String what, CompletableFuture<T> future) {
+        assertThat(world.runUntil(future::isDone, 6 * SECOND)).as(what).isTrue();
+        return await(future);
+    }
+
+    private void cut(Port from, Port to) {
+        cuts.add(cluster.wires.cut(List.of(from), List.of(to), false));
+    }
+}
