@@ -48,11 +48,11 @@ public interface Observers {
     void drop(String name);
 
     /**
-     * Runs the function for this observer's notifications, on the store's executor, until the worker is closed. Any
+     * Runs the function for this observer's notifications, on the store's executor if it has one, until the worker is closed. Any
      * number of processes may do so. As in {@link Store#transact}, it may be run again, so it should change nothing but
      * the transaction. If it throws, that key is tried again later, and the others go on.
      *
-     * @param concurrency how many runs this worker has in progress at most
+     * @param concurrency how many runs this worker has in progress at most. Without an executor, 4,096 is the most.
      * @throws IllegalArgumentException if no observer has this name
      */
     default Worker run(String name, int concurrency, BiConsumer<Transaction, Key> function) {

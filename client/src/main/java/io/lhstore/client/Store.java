@@ -13,6 +13,7 @@ import io.lhstore.transport.Tls;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -34,10 +35,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Store implements AutoCloseable {
     private final Lanes lanes;
-    private final Executor executor;
+    private final @Nullable Executor executor;
     private final AsyncCalls async;
 
-    private Store(Lanes lanes, Executor executor, AsyncCalls async) {
+    private Store(Lanes lanes, @Nullable Executor executor, AsyncCalls async) {
         this.async = async;
         this.lanes = lanes;
         this.executor = executor;
@@ -70,7 +71,8 @@ public final class Store implements AutoCloseable {
     /** Runs {@link #transact} on the store's {@linkplain Builder#executor executor}. */
     public <T extends @Nullable Object> CompletableFuture<T> transactAsync(
             Function<? super Transaction, ? extends T> function) {
-        return async.start(() -> CompletableFuture.supplyAsync(() -> transact(function), executor));
+        Executor threads = Objects.requireNonNullElse(executor, Threads.BLOCKING);
+        return async.start(() -> CompletableFuture.supplyAsync(() -> transact(function), threads));
     }
 
     /** A transaction on the newest snapshot, for a caller that commits it and handles conflicts itself. */
@@ -143,7 +145,7 @@ public final class Store implements AutoCloseable {
         private Options.Path path = Options.DEFAULT.path();
         private int maxTransactions = Options.DEFAULT.maxTransactions();
         private @Nullable Tls tls;
-        private Executor executor = Threads.BLOCKING;
+        private @Nullable Executor executor;
 
         private Builder() {}
 
@@ -177,7 +179,10 @@ public final class Store implements AutoCloseable {
             return this;
         }
 
-        /** Runs {@link Store#transactAsync}. The default is virtual threads, or a shared pool before Java 21. */
+        /**
+         * Runs {@link Store#transactAsync} and observers' functions. Without one, the former has virtual threads, or a
+         * shared pool before Java 21, and each run of an observer has a platform thread.
+         */
         public Builder executor(Executor executor) {
             this.executor = executor;
             return this;

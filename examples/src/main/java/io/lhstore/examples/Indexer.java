@@ -10,6 +10,7 @@ import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.recipes.Combiner;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,6 +49,9 @@ public final class Indexer {
     static final String SCORE = "score";
     static final String CLUSTER = "hash:";
     static final String COPY = "copy:";
+
+    /** They fit a transaction even with the longest URLs. */
+    private static final int COPIES_PER_RUN = 1500;
 
     /** What is known of a URL at one moment. {@code inLinks} maps each linking page to its anchor text. */
     public record Summary(Optional<String> canonical, long score, Map<String, String> inLinks) {}
@@ -136,14 +140,21 @@ public final class Indexer {
     }
 
     /** Writing the copy's column too makes this conflict with a page that is leaving the cluster. */
-    private static void cluster(Transaction tx, Key cluster) {
-        List<Entry> copies = tx.list(text(cluster.row()), COPY).toList();
-        for (Entry copy : copies) {
-            String canonical = suffix(copies.get(0), COPY);
-            if (!text(copy.value()).equals(canonical)) {
-                tx.put(copy.key(), canonical.getBytes(UTF_8));
-                put(tx, INDEX + suffix(copy, COPY), CANONICAL, canonical);
+    static void cluster(Transaction tx, Key cluster) {
+        String canonical = null;
+        int moved = 0;
+        for (Iterator<Entry> copies = tx.list(text(cluster.row()), COPY).iterator(); copies.hasNext(); ) {
+            Entry copy = copies.next();
+            canonical = canonical == null ? suffix(copy, COPY) : canonical;
+            if (text(copy.value()).equals(canonical)) {
+                continue;
             }
+            if (moved++ == COPIES_PER_RUN) {
+                tx.trigger("cluster", cluster);
+                return;
+            }
+            tx.put(copy.key(), canonical.getBytes(UTF_8));
+            put(tx, INDEX + suffix(copy, COPY), CANONICAL, canonical);
         }
     }
 

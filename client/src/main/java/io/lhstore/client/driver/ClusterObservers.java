@@ -40,6 +40,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
 
 /** {@link Observers} over a store's connections. */
 public final class ClusterObservers implements Observers {
@@ -48,9 +49,9 @@ public final class ClusterObservers implements Observers {
 
     private final Lanes lanes;
     private final Driver driver;
-    private final Executor executor;
+    private final @Nullable Executor executor;
 
-    public ClusterObservers(Lanes lanes, Executor executor) {
+    public ClusterObservers(Lanes lanes, @Nullable Executor executor) {
         this.lanes = lanes;
         this.driver = lanes.first();
         this.executor = executor;

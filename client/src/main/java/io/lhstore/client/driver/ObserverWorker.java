@@ -18,19 +18,25 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the user's function, on the user's executor, for each notice that a {@link Feed} brings. */
+/** Runs the user's function, on the user's executor if there is one, for each notice that a {@link Feed} brings. */
 final class ObserverWorker implements Observers.Worker {
+    /** Each run in progress may take a thread, and a process has only so many. */
+    private static final int MOST_THREADS = 4096;
+
+    private static final int MOST_RUNS = 1 << 20;
+
     private final Lanes lanes;
     private final Driver driver;
-    private final Executor executor;
+    private final @Nullable Executor executor;
     private final String observer;
     private final BiConsumer<Transaction, Key> function;
     private final long deadlineMillis;
+    private final Strays strays;
     private final Feed feed;
 
     ObserverWorker(
             Lanes lanes,
-            Executor executor,
+            @Nullable Executor executor,
             String observer,
             int concurrency,
             Duration deadline,
@@ -41,8 +47,10 @@ final class ObserverWorker implements Observers.Worker {
         this.observer = observer;
         this.function = function;
         deadlineMillis = TimeUnit.MILLISECONDS.convert(deadline);
+        strays = new Strays(deadlineMillis);
+        int places = Math.min(concurrency, executor == null ? MOST_THREADS : MOST_RUNS);
         feed = driver.await(engine -> CompletableFuture.completedFuture(
-                new Feed(engine, observer, ThreadLocalRandom.current().nextLong(), concurrency, this::start)));
+                new Feed(engine, observer, ThreadLocalRandom.current().nextLong(), places, this::start)));
         driver.post(engine -> feed.start());
     }
 
@@ -53,11 +61,7 @@ final class ObserverWorker implements Observers.Worker {
 
     private CompletableFuture<?> start(ByteString notice) {
         Run run = new Run(notice);
-        try {
-            executor.execute(run.task);
-        } catch (RuntimeException refused) {
-            run.ended.completeExceptionally(refused);
-        }
+        run.begin();
         // The time in the executor's queue counts: hung runs may have taken all of its threads.
         return run.ended
                 .completeOnTimeout(false, deadlineMillis, TimeUnit.MILLISECONDS)
@@ -74,6 +78,10 @@ final class ObserverWorker implements Observers.Worker {
         return Key.decode(Notices.subject(notice));
     }
 
+    private static long nowMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+
     private final class Run {
         /** With whether it was in time. */
         final CompletableFuture<Boolean> ended = new CompletableFuture<>();
@@ -81,6 +89,10 @@ final class ObserverWorker implements Observers.Worker {
         /** It interrupts its thread only while that is in this run. */
         final FutureTask<Boolean> task = new FutureTask<>(this::run);
 
+        /** An executor may block its caller, or run the task there, so the network thread never calls one. */
+        private final FutureTask<Void> handOver = new FutureTask<>(this::handOver, null);
+
+        private final CompletableFuture<Void> returned = new CompletableFuture<>();
         private final ByteString notice;
         private volatile @Nullable Transaction attempt;
 
@@ -88,13 +100,42 @@ final class ObserverWorker implements Observers.Worker {
             this.notice = notice;
         }
 
+        void begin() {
+            try {
+                if (!Notices.isPage(notice) && !strays.mayRun(subject(notice), nowMillis())) {
+                    throw new UnavailableException("its earlier runs passed their deadline, and have not returned");
+                }
+                Threads.RUNS.execute(handOver);
+            } catch (RuntimeException | OutOfMemoryError noThread) {
+                ended.completeExceptionally(noThread);
+            }
+        }
+
+        private void handOver() {
+            try {
+                if (executor == null) {
+                    task.run();
+                } else {
+                    executor.execute(task);
+                }
+            } catch (Throwable refused) {
+                ended.completeExceptionally(refused);
+            }
+        }
+
         /** A function that ignores the interrupt keeps its thread, but holds back neither its key nor clean-up. */
+        @SuppressWarnings("FutureReturnValueIgnored")
         void abandon() {
             Transaction open = attempt;
             if (open != null) {
                 open.rollback();
+                if (!Notices.isPage(notice)) {
+                    strays.add(subject(notice), nowMillis());
+                    returned.thenRun(() -> strays.remove(subject(notice)));
+                }
             }
             task.cancel(true);
+            handOver.cancel(true);
         }
 
         private boolean run() {
@@ -104,6 +145,8 @@ final class ObserverWorker implements Observers.Worker {
                 return ended.complete(true);
             } catch (Throwable failure) {
                 return ended.completeExceptionally(failure);
+            } finally {
+                returned.complete(null);
             }
         }
 

@@ -14,6 +14,9 @@ public final class Threads {
     /** For functions that block. */
     public static final Executor BLOCKING = Runtime.version().feature() >= 21 ? virtualThreads() : pool();
 
+    /** For observers' runs. The system preempts these, so one that computes for ever stops no other. */
+    static final Executor RUNS = Executors.newCachedThreadPool(new DefaultThreadFactory("lhstore-run", true));
+
     private Threads() {}
 
     /** By reflection, since this library is compiled for Java 17. */

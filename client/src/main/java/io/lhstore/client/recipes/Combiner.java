@@ -17,15 +17,17 @@ import java.io.ByteArrayOutputStream;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +54,10 @@ public final class Combiner {
 
     private static final int RECORD_BYTES = 64 << 10;
     private static final int KEYS_PER_FOLD = 5000;
+
+    /** A fold that takes longer no longer keeps the next of its queue waiting. Conflicts keep the two right. */
+    private static final int TURN_SECONDS = 2;
+
     private static final AtomicLong RECORDS = new AtomicLong();
 
     /** A number that a fold has changed. One that is beyond a long is given as the nearest long. */
@@ -140,27 +146,40 @@ public final class Combiner {
 
     /** Folds until the worker is closed, and tells the listener. If that throws, the fold is tried again later. */
     public Observers.Worker run(int concurrency, Listener listener) {
-        Map<Key, Lock> turns = new ConcurrentHashMap<>();
+        Map<Key, CompletableFuture<@Nullable Void>> lastTurns = new ConcurrentHashMap<>();
+        AtomicInteger size = new AtomicInteger(KEYS_PER_FOLD);
         return store.observers().run(name, concurrency, (transaction, slot) -> {
             // A backfill or a trigger may name any key.
             if (!name.equals(CombinerQueues.ownerOf(slot.row()))) {
                 return;
             }
             // Two slots of a queue share their busiest keys, so of two folds at once, one would be wasted.
-            Lock turn = turns.computeIfAbsent(Key.of(slot.row()), queue -> new ReentrantLock(true));
-            try {
-                turn.lockInterruptibly();
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new IllegalStateException("interrupted behind another fold of its queue", e);
+            CompletableFuture<@Nullable Void> turn = new CompletableFuture<>();
+            CompletableFuture<@Nullable Void> before = lastTurns.put(Key.of(slot.row()), turn);
+            if (before != null) {
+                before.join();
             }
+            var unused = turn.completeOnTimeout(null, TURN_SECONDS, TimeUnit.SECONDS);
             try {
-                fold(transaction, slot, listener);
-                transaction.commit();
+                foldAndCommit(transaction, slot, listener, size);
             } finally {
-                turn.unlock();
+                turn.complete(null);
             }
         });
+    }
+
+    /** What the listener writes is unknown beforehand, so folds halve after one that was too large, and slowly grow back. */
+    private void foldAndCommit(Transaction transaction, Key slot, Listener listener, AtomicInteger size) {
+        Map<Key, BigInteger> sums = new LinkedHashMap<>();
+        try {
+            dequeue(transaction, slot, size.get(), sums);
+            apply(transaction, sums, listener);
+            transaction.commit();
+            size.updateAndGet(keys -> Math.min(keys + 1, KEYS_PER_FOLD));
+        } catch (LimitExceededException e) {
+            size.accumulateAndGet(Math.max(1, sums.size() / 2), Math::min);
+            throw e;
+        }
     }
 
     private Key enqueue(Transaction transaction, int queue, byte[] record) {
@@ -181,19 +200,28 @@ public final class Combiner {
         return key;
     }
 
-    private void fold(Transaction transaction, Key slot, Listener listener) {
-        Map<Key, BigInteger> sums = new LinkedHashMap<>();
+    /** Sums up the slot's additions to at most that many keys, and leaves the rest for another run. */
+    private void dequeue(Transaction transaction, Key slot, int most, Map<Key, BigInteger> sums) {
         Iterator<Entry> records = transaction.list(slot.row(), slot.column()).iterator();
-        for (int read = 0; read < KEYS_PER_FOLD && sums.size() < KEYS_PER_FOLD && records.hasNext(); read++) {
+        ByteBuffer bytes = ByteBuffer.allocate(0);
+        for (int read = 0; read < most && sums.size() < most && records.hasNext(); read++) {
             Entry record = records.next();
-            transaction.delete(record.key());
-            for (ByteBuffer bytes = ByteBuffer.wrap(record.value()); bytes.hasRemaining(); ) {
+            bytes = ByteBuffer.wrap(record.value());
+            while (bytes.hasRemaining() && sums.size() < most) {
                 sums.merge(Key.of(field(bytes), field(bytes)), BigInteger.valueOf(bytes.getLong()), BigInteger::add);
             }
+            if (bytes.hasRemaining()) {
+                transaction.put(record.key(), Arrays.copyOfRange(bytes.array(), bytes.position(), bytes.limit()));
+            } else {
+                transaction.delete(record.key());
+            }
         }
-        if (records.hasNext()) {
+        if (bytes.hasRemaining() || records.hasNext()) {
             transaction.trigger(name, slot);
         }
+    }
+
+    private static void apply(Transaction transaction, Map<Key, BigInteger> sums, Listener listener) {
         sums.values().removeIf(sum -> sum.signum() == 0);
         Map<Key, byte[]> stored = transaction.getAll(sums.keySet());
         List<Change> changes = new ArrayList<>();

@@ -1,0 +1,45 @@
+package io.lhstore.examples;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.client.Key;
+import io.lhstore.client.Snapshot;
+import io.lhstore.client.Store;
+import io.lhstore.server.LocalCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@SuppressWarnings("try") // Workers only need to be open.
+class ManyCopiesTest {
+    private static final int COPIES = 50_100;
+
+    @Test
+    void aClusterThatOneTransactionCannotRewriteGetsItsNewFirstCopy(@TempDir Path folder) {
+        try (LocalCluster cluster = LocalCluster.at(folder)
+                        .up(LocalCluster.Options.forTests().nodes(1).replicas(1));
+                Store store = cluster.builder().connect()) {
+            store.observers().define("cluster");
+            store.transact(tx -> {
+                for (int i = 0; i < COPIES; i++) {
+                    tx.put(Key.of(Indexer.CLUSTER, Indexer.COPY + i), new byte[0]);
+                }
+                tx.trigger("cluster", Key.of(Indexer.CLUSTER));
+                return tx;
+            });
+
+            try (var worker = store.observers().run("cluster", 1, Indexer::cluster)) {
+                store.observers().awaitIdle(Duration.ofMinutes(2));
+            }
+
+            try (Snapshot snapshot = store.snapshot()) {
+                assertThat(snapshot.list(Indexer.CLUSTER, Indexer.COPY)
+                                .filter(copy -> new String(copy.value(), UTF_8).equals("0"))
+                                .count())
+                        .isEqualTo(COPIES);
+            }
+        }
+    }
+}
