@@ -1,15 +1,17 @@
-# A cluster that was restored whole stops serving at its upgrade (open)
+# A cluster that was restored whole stopped serving at its upgrade
 
 **Found by** a model tester, on the fixes for 0.3.0.
 
 **How it showed.** 0.3.0 had restored it from a backup of a cluster where a `restore` of 0.2.0 once failed. At the upgrade's end it served no key,
 until `restore --abandon`, which lost nothing.
 
-**Cause.** Backups of 0.2.0 and 0.3.0 hold the mark of 0.2.0's restore as a key. The guard against unfinished restores can't tell a mark that was
-restored from one that was left. The guard stays, since without it half a restore is served as whole.
+**Cause.** Backups of 0.2.0 and 0.3.0 hold the mark of 0.2.0's restore as a key, and the guard against unfinished restores took a restored mark for
+one that was left.
 
-**Fix.** None yet.
+**Fix.** If the table lists a whole restore that is done, the mark counts as absent. That restore began in an empty cluster, which 0.2.0's command
+can't load into. The table keeps only the last four jobs that ended, so after more the guard still stops such a cluster, and `status` says what to
+run.
 
-**Test.** `known-issues/members/mark-travels-in-backup.sh`, which is expected to fail.
+**Test.** `OldRestoreTest` failed without the fix. The script now exits 0.
 
 **Cost.** None.

@@ -17,7 +17,7 @@ final class BackupCheck {
     private BackupCheck() {}
 
     static void run(Archive archive, Crew crew, Errand job, Tally tally) throws IOException {
-        Chain chain = Chain.read(archive);
+        Chain chain = Chain.read(archive, tally);
         run(chain, List.of(Range.ALL), crew, job, tally);
         tally.update(state ->
                 state.setLinks(chain.links().size()).addAllGaps(chain.newest().gaps()));

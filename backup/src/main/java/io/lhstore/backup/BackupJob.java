@@ -62,7 +62,7 @@ final class BackupJob {
                     "nothing was backed up, since the cluster has an unfinished restore: see `lhstore status`");
         }
         if (!job.getBackup().getSince().isEmpty()) {
-            earlier = Chain.read(Archive.at(job.getBackup().getSince()));
+            earlier = Chain.read(Archive.at(job.getBackup().getSince()), tally);
             earlier.requireToFollow(layout.parameters().getCluster(), RecoveryPlans.id(layout.recovery()));
         }
         archive.create();

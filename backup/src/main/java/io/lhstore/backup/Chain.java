@@ -21,7 +21,8 @@ record Chain(List<Link> links) {
     record Link(String url, Contents contents) {}
 
     /** Refuses a chain unless each link is the very backup that the next was made from. It reads no keys. */
-    static Chain read(Archive archive) throws IOException {
+    static Chain read(Archive archive, Tally tally) throws IOException {
+        tally.use(archive.url());
         Contents newest = Contents.read(archive);
         Link link = new Link(archive.url(), newest);
         List<Link> links = new ArrayList<>(List.of(link));
@@ -29,16 +30,17 @@ record Chain(List<Link> links) {
             if (links.size() == MOST_LINKS) {
                 throw broken(link, "more than " + MOST_LINKS + " backups");
             }
-            link = follow(link, parent);
+            link = follow(link, parent, tally);
         }
         return new Chain(List.copyOf(links));
     }
 
-    private static Link follow(Link child, Parent parent) throws IOException {
+    private static Link follow(Link child, Parent parent, Tally tally) throws IOException {
         String url = parent.url(child.url);
         Link link;
         try {
             Archive archive = Archive.at(url);
+            tally.use(url);
             link = new Link(archive.url(), Contents.read(archive));
         } catch (NoSuchFileException e) {
             throw broken(child, url + ", which is missing");

@@ -40,6 +40,7 @@ final class Errands {
                 } else {
                     read.getLinksList()
                             .forEach(link -> link.getFilesList().forEach(file -> requirePart(file.getFile())));
+                    read.getLinksList().forEach(link -> tally.use(link.getUrl()));
                     new PartLoader(store, read, tally).load();
                 }
             }

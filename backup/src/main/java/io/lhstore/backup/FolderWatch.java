@@ -6,6 +6,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,25 +51,26 @@ final class FolderWatch {
         this.probe = probe;
     }
 
-    /** Work that is given up keeps its thread until the mount answers, and then finds its tally abandoned. */
+    /**
+     * Watches that place, and each other that the work tells its tally of. Work that is given up keeps its thread until
+     * the mount answers, and then finds its tally abandoned.
+     */
     <T> T run(String url, Tally tally, Callable<T> work) throws IOException {
         FutureTask<T> task = new FutureTask<>(work);
+        tally.use(url);
+        requireAnswers(tally);
+        threads.newThread(task).start();
         try {
-            if (url.startsWith("file:") && Archive.at(url) instanceof FolderArchive(Path folder)) {
-                requireAnswer(folder, tally);
-                threads.newThread(task).start();
-                return await(task, folder, tally);
-            }
-            task.run();
-            return task.get();
+            return await(task, tally);
         } catch (InterruptedException e) {
+            task.cancel(true);
             throw new InterruptedIOException();
         } catch (ExecutionException e) {
             throw Errands.failureOf(e);
         }
     }
 
-    private <T> T await(FutureTask<T> task, Path folder, Tally tally)
+    private <T> T await(FutureTask<T> task, Tally tally)
             throws StuckException, InterruptedException, ExecutionException {
         while (true) {
             var before = tally.state();
@@ -75,8 +78,8 @@ final class FolderWatch {
                 return task.get(patience.toNanos() / LOOKS, TimeUnit.NANOSECONDS);
             } catch (TimeoutException e) {
                 if (tally.state().equals(before)) {
-                    requireAnswer(folder, tally);
-                    startProbe(folder);
+                    requireAnswers(tally);
+                    folders(tally).forEach(this::startProbe);
                 }
             }
         }
@@ -92,6 +95,22 @@ final class FolderWatch {
                         }
                     })
                     .start();
+        }
+    }
+
+    private static List<Path> folders(Tally tally) {
+        List<Path> folders = new ArrayList<>();
+        for (String url : tally.places()) {
+            if (url.startsWith("file:") && Archive.at(url) instanceof FolderArchive(Path folder)) {
+                folders.add(folder);
+            }
+        }
+        return folders;
+    }
+
+    private void requireAnswers(Tally tally) throws StuckException {
+        for (Path folder : folders(tally)) {
+            requireAnswer(folder, tally);
         }
     }
 

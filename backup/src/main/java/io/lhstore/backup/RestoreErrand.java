@@ -42,7 +42,7 @@ final class RestoreErrand {
         this.tally = tally;
         attended = crew instanceof LocalBackups;
         restores = store.admin().restores();
-        chain = Chain.read(archive);
+        chain = Chain.read(archive, tally);
         contents = chain.newest();
         plan = plan();
     }

@@ -39,7 +39,7 @@ final class RestoreWork implements Carrier.Work {
         reached = inherited;
         RestorePlan plan = job.getRestore();
         Errand place = Errand.newBuilder().setUrl(plan.getUrl()).build();
-        Chain chain = Chain.read(Archive.at(plan.getUrl()));
+        Chain chain = Chain.read(Archive.at(plan.getUrl()), tally);
         if (!chain.newest().identity().equals(plan.getBackup())) {
             throw new IllegalArgumentException(plan.getUrl() + " holds another backup than when the restore began");
         }

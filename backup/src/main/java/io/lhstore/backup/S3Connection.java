@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
@@ -22,7 +23,6 @@ import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
-import software.amazon.awssdk.profiles.ProfileFileSupplier;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.retries.DefaultRetryStrategy;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
@@ -48,16 +48,14 @@ final class S3Connection {
     private static @Nullable S3Connection shared;
 
     private final Map<String, String> environment;
-    private final @Nullable ProfileFileSupplier keyFile;
+    private final @Nullable Path keyFile;
     private final Duration timeout;
     private final Duration patience;
     private final S3Client client;
 
     S3Connection(Map<String, String> environment) {
         this.environment = environment;
-        keyFile = variable("AWS_SHARED_CREDENTIALS_FILE")
-                .map(file -> ProfileFileSupplier.reloadWhenModified(Path.of(file), ProfileFile.Type.CREDENTIALS))
-                .orElse(null);
+        keyFile = variable("AWS_SHARED_CREDENTIALS_FILE").map(Path::of).orElse(null);
         timeout = seconds("LHSTORE_S3_TIMEOUT", 60);
         patience = seconds("LHSTORE_S3_PATIENCE", 300);
         S3ClientBuilder builder = S3Client.builder()
@@ -93,13 +91,22 @@ final class S3Connection {
         return AwsRetryStrategy.configure(DefaultRetryStrategy.standardStrategyBuilder()
                         .retryOnException(failure -> {
                             LAST_FAILURE.set(failure);
-                            return failure instanceof S3Exception answer && answer.statusCode() == 409;
+                            return (failure instanceof S3Exception answer && answer.statusCode() == 409)
+                                    || brokeOff(failure);
                         }))
                 .maxAttempts(Integer.MAX_VALUE)
                 .circuitBreakerEnabled(false)
                 .backoffStrategy(BACKOFF)
                 .throttlingBackoffStrategy(BACKOFF)
                 .build();
+    }
+
+    /** The SDK takes an XML body whose connection broke for one that doesn't parse. */
+    private static boolean brokeOff(Throwable failure) {
+        Throwable cause = failure.getCause();
+        return cause instanceof XMLStreamException xml
+                ? xml.getNestedException() instanceof IOException
+                : cause != null && brokeOff(cause);
     }
 
     /** Of one attempt. */
@@ -146,7 +153,12 @@ final class S3Connection {
         Function<String, Optional<String>> source = this::variable;
         if (keyFile != null) {
             try {
-                var profile = keyFile.get().profile(variable("AWS_PROFILE").orElse("default"));
+                // Read for each request, since a file's time doesn't tell whether it has been replaced.
+                var profile = ProfileFile.builder()
+                        .content(keyFile)
+                        .type(ProfileFile.Type.CREDENTIALS)
+                        .build()
+                        .profile(variable("AWS_PROFILE").orElse("default"));
                 source = name -> profile.flatMap(found -> found.property(name.toLowerCase(Locale.ROOT)));
             } catch (RuntimeException e) {
                 throw new BadKeysException("the file that AWS_SHARED_CREDENTIALS_FILE names is missing or unreadable");

@@ -1,13 +1,25 @@
 package io.lhstore.backup;
 
 import io.lhstore.protocol.wire.ErrandState;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 
 /** An errand's state so far, for any thread. It is also where an errand learns that nobody wants it any more. */
 final class Tally {
     private final ErrandState.Builder state = ErrandState.newBuilder();
+    private final Set<String> places = new HashSet<>();
     private boolean abandoned;
+
+    /** Says that the errand is about to use that place, which may hang. */
+    synchronized void use(String url) {
+        places.add(url);
+    }
+
+    synchronized Set<String> places() {
+        return Set.copyOf(places);
+    }
 
     synchronized void abandon() {
         abandoned = true;

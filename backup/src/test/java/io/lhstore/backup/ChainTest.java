@@ -18,6 +18,7 @@ import java.io.InputStream;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -25,6 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,6 +69,29 @@ class ChainTest {
             }
         }
         assertThat(loaded).isNotEmpty().isEqualTo(List.copyOf(live.values()));
+    }
+
+    @Test
+    void workOnAChainIsGivenUpIfAnEarlierLinksFolderHangs() throws IOException {
+        save("full", null, 1, 1, List.of());
+        save("later", "full", 1, 1, List.of());
+        Archive later = new FolderArchive(folder.resolve("later"));
+        CompletableFuture<String> mount = new CompletableFuture<>();
+        FolderWatch watch = new FolderWatch(Thread::new, Duration.ofSeconds(1), probed -> {
+            if (probed.endsWith("full")) {
+                mount.join();
+            }
+        });
+        Tally tally = new Tally();
+        try {
+            assertThatThrownBy(() -> watch.run(later.url(), tally, () -> {
+                        Chain.read(later, tally);
+                        return mount.get(60, TimeUnit.SECONDS);
+                    }))
+                    .hasMessageContaining("full has not answered");
+        } finally {
+            mount.complete("back");
+        }
     }
 
     @Test
@@ -189,7 +215,7 @@ class ChainTest {
     }
 
     private Chain read(String name) throws IOException {
-        return Chain.read(new FolderArchive(folder.resolve(name)));
+        return Chain.read(new FolderArchive(folder.resolve(name)), new Tally());
     }
 
     private void save(String name, @Nullable String since, int buckets, int writes, List<KeyGap> gaps)

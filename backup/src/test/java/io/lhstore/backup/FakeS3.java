@@ -25,6 +25,8 @@ final class FakeS3 implements AutoCloseable {
     final AtomicBoolean stallAPiece = new AtomicBoolean();
     final AtomicBoolean loseACompletion = new AtomicBoolean();
     final AtomicBoolean breakADownload = new AtomicBoolean();
+    final AtomicBoolean breakAListing = new AtomicBoolean();
+    volatile boolean heedsConditions = true;
     volatile String key = "key";
 
     private final Map<String, byte[]> objects = new ConcurrentHashMap<>();
@@ -66,6 +68,10 @@ final class FakeS3 implements AutoCloseable {
             send(x, 200, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>");
         } else if (query.startsWith("uploadId")) {
             complete(x, name);
+        } else if (name.isEmpty() && breakAListing.getAndSet(false)) {
+            x.sendResponseHeaders(200, 1000);
+            x.getResponseBody().write("<ListBucketResult><Contents>".getBytes(ISO_8859_1));
+            x.getResponseBody().flush();
         } else if (name.isEmpty()) {
             send(
                     x,
@@ -90,7 +96,7 @@ final class FakeS3 implements AutoCloseable {
         } else if (query.contains("partNumber")) {
             pieces.put(Integer.parseInt(query.replaceFirst(".*partNumber=(\\d+).*", "$1")), body);
             send(x, 200, "");
-        } else if (header(x, "If-None-Match").equals("*") && objects.containsKey(name)) {
+        } else if (heedsConditions && header(x, "If-None-Match").equals("*") && objects.containsKey(name)) {
             error(x, 412, "PreconditionFailed");
         } else {
             objects.put(name, body);

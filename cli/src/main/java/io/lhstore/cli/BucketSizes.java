@@ -1,5 +1,6 @@
 package io.lhstore.cli;
 
+import io.lhstore.protocol.Limits;
 import io.lhstore.server.Sizes;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
@@ -11,6 +12,10 @@ final class BucketSizes implements ITypeConverter<Long> {
         if (text.matches("\\d{1,4}")) {
             throw new TypeConversionException("'" + text + "' needs a unit: give a positive size such as 256MiB");
         }
-        return new Sizes().convert(text);
+        long bytes = new Sizes().convert(text);
+        if (bytes < Limits.LEAST_BUCKET_BYTES) {
+            throw new TypeConversionException("a bucket size is at least " + (Limits.LEAST_BUCKET_BYTES >> 10) + "KiB");
+        }
+        return bytes;
     }
 }

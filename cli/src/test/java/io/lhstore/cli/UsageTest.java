@@ -50,6 +50,7 @@ class UsageTest {
             cluster up --dir d --set tick-millis=1s | tick-millis takes a whole number
             init --bucket-size big        | not a size
             configure --bucket-size 256   | needs a unit
+            configure --bucket-size 256B  | at least 16KiB
             certs --hosts db1:7400        | not a host
             """)
     void aMistakeGetsOneLineAndExitCode2(String arguments, String cause) {

@@ -6,6 +6,9 @@ public final class Limits {
     public static final int COLUMN_BYTES = 8 << 10;
     public static final int VALUE_BYTES = 8 << 20;
 
+    /** Buckets never merge, and below this size they would take more room than their rows. */
+    public static final int LEAST_BUCKET_BYTES = 16 << 10;
+
     /** As it is sent and stored, a value has one more byte, which says whether it is compressed. */
     public static final int STORED_VALUE_BYTES = VALUE_BYTES + 1;
 

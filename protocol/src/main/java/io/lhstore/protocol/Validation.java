@@ -77,8 +77,8 @@ final class Validation {
 
     static @Nullable String configure(RequestOrBuilder request) {
         AdminRequest.Configure change = request.getAdmin().getConfigure();
-        if (change.hasBucketBytes() && change.getBucketBytes() <= 0) {
-            return "the bucket size must be positive";
+        if (change.hasBucketBytes() && change.getBucketBytes() < Limits.LEAST_BUCKET_BYTES) {
+            return "the bucket size must be at least " + (Limits.LEAST_BUCKET_BYTES >> 10) + "KiB";
         }
         return isTime(change.getRetentionMillis()) && isTime(change.getMaintenanceMillis())
                 ? null
