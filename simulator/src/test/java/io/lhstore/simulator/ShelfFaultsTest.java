@@ -11,16 +11,20 @@ import io.lhstore.client.engine.Writes;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.Shelved;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketBacklog;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.RestorePlan;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -230,12 +234,13 @@ class ShelfFaultsTest extends Script {
         assertThat(listed(Range.ALL, timestamp())).containsExactly(Notices.notice(NAME, Recorded.encode("row/c")));
     }
 
-    @KnownIssue("the snapshot's backlog")
-    void aSnapshotDuringADropHasAllOfTheBacklogOrNone() {
+    @Test
+    void aBackupOfASnapshotDuringADropHasNoObserverWithHalfABacklog() {
         controlNodes = 3;
         start(3, 3);
         define("c");
         List<ByteString> all = writeRows("row", 12);
+        long before = hold();
         Hold<PeerMessage> table =
                 hold(PeerMessage.class, _ -> true).to(leader(0).port());
         assertThat(leader(1)).isNotEqualTo(leader(0));
@@ -247,9 +252,86 @@ class ShelfFaultsTest extends Script {
         drop();
 
         assertThat(await(ask(0, during)).getInSnapshot().getObserversList()).containsExactly(definition("c"));
-        assertThat(listed(Range.ALL, during).size())
-                .as("the snapshot's backlog")
-                .isIn(0, all.size());
+        assertThat(listed(Range.ALL, during).size()).isBetween(1, all.size() - 1);
+        // The first bucket to answer is one that had yet to hear of the drop.
+        Hold<Request> others =
+                hold(Request.class, request -> request.hasAskBacklog() && Keys.position(request.getKey()) != 0);
+        CompletableFuture<List<ObserverDefinition>> saved =
+                on(someone, () -> Backlogs.observersAt(someone.engine, during));
+        seconds(1);
+        others.release();
+        assertThat(await(saved)).isEmpty();
+        assertThat(await(on(someone, () -> Backlogs.observersAt(someone.engine, before))))
+                .containsExactly(definition("c"));
+        assertThat(listed(Range.ALL, before)).containsExactlyInAnyOrderElementsOf(all);
+    }
+
+    @Test
+    void aWideRowIsListedOnceWhileItsNotificationsComeBackFromTheShelf() {
+        start(3, 1);
+        define("c");
+        String[] keys = IntStream.range(0, 1500).mapToObj(i -> "wide/c" + i).toArray(String[]::new);
+        await(write(someone, "", keys));
+        seconds(2);
+        long snapshot = hold();
+        List<ByteString> notices = new ArrayList<>();
+        List<ByteString> previous = List.of();
+        int pages = 0;
+        for (ByteString from = Keys.startOf(0); !from.isEmpty(); pages++) {
+            ByteString asked = from;
+            BucketBacklog page = await(on(someone, () -> Backlogs.page(someone.engine, asked, snapshot)));
+            List<ByteString> known = previous;
+            page.getNoticesList().stream()
+                    .filter(notice -> !known.contains(notice))
+                    .forEach(notices::add);
+            previous = page.getNoticesList();
+            from = page.getResume();
+            if (pages == 1) {
+                hire(_ -> handled.size() >= 50);
+                eventually("some come back", () -> handled.size() >= 50);
+            }
+        }
+
+        assertThat(pages).isGreaterThan(2);
+        assertThat(notices).hasSize(keys.length).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void anAbandonedRestoreLeavesTheNotificationsFromBeforeIt() {
+        List<ByteString> before = abandonARestoreAfterDeleting(3);
+        assertThat(listed(Range.ALL, timestamp())).containsExactlyInAnyOrderElementsOf(before);
+    }
+
+    @KnownIssue("the backlog")
+    void anAbandonedRestoreLeavesThoseOnTheShelfToo() {
+        List<ByteString> before = abandonARestoreAfterDeleting(100);
+        assertThat(listed(Range.ALL, timestamp())).as("the backlog").containsExactlyInAnyOrderElementsOf(before);
+    }
+
+    private List<ByteString> abandonARestoreAfterDeleting(int count) {
+        start(3, 1);
+        define("c");
+        List<ByteString> keys = IntStream.range(0, count)
+                .mapToObj(i -> Recorded.encode("gone" + i + "/c"))
+                .toList();
+        Writes writes = new Writes();
+        keys.forEach(writes::delete);
+        await(on(someone, () -> someone.engine.begin().commit(writes)));
+        long round = order(JobOrder.newBuilder()
+                        .setSubmit(ClusterJob.newBuilder()
+                                .setAttended(true)
+                                .setRestore(RestorePlan.newBuilder().setUrl("backup"))))
+                .getRound();
+        seconds(5);
+        send(LoadPage.request(
+                List.of(Response.Entry.newBuilder()
+                        .setKey(Notices.notice(NAME, Recorded.encode("loaded/c")))
+                        .build()),
+                round));
+        order(JobOrder.newBuilder().setRound(round).setAbandon(true));
+        seconds(5);
+        assertThat(order(JobOrder.newBuilder()).getState()).isEqualTo(ClusterJob.State.ABANDONED);
+        return keys.stream().map(key -> Notices.notice(NAME, key)).toList();
     }
 
     private static ObserverDefinition definition(String prefix) {
@@ -265,6 +347,12 @@ class ShelfFaultsTest extends Script {
 
     private void drop() {
         order(AdminRequest.newBuilder().setDropObserver(NAME), 0);
+    }
+
+    private ClusterJob order(JobOrder.Builder order) {
+        return send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setJob(order)))
+                .getJobsList()
+                .getLast();
     }
 
     private void order(AdminRequest.Builder order, int observers) {

@@ -22,16 +22,21 @@ import org.jspecify.annotations.Nullable;
 /** Asks buckets what they have pending for observers. */
 public final class Backlogs {
     private static final int WITNESSES = 16;
+    private static final int CONFIRMING_MILLIS = 5000;
 
     private Backlogs() {}
 
     /** The answers of buckets that together cover the whole file once, whatever splits meanwhile. */
     public static CompletableFuture<List<BucketBacklog>> ofAll(Engine engine) {
+        return ofAll(engine, 0);
+    }
+
+    private static CompletableFuture<List<BucketBacklog>> ofAll(Engine engine, long snapshot) {
         int image = engine.layout().buckets();
         List<Range> ranges = IntStream.range(0, image)
                 .mapToObj(bucket -> Range.of(bucket, Lh.bucketLevel(bucket, image)))
                 .toList();
-        return ask(engine, ranges, new ArrayList<>());
+        return ask(engine, ranges, snapshot, new ArrayList<>());
     }
 
     /** A page of the notices that were pending in the snapshot, from that key or a position's start on. */
@@ -47,7 +52,10 @@ public final class Backlogs {
         return call(engine, request(position, snapshot));
     }
 
-    /** Any bucket knows them. Several are asked, since some may have no leader. */
+    /**
+     * Those whose whole backlog is in the snapshot. Any bucket knows them, and several are asked, since some may have no
+     * leader. But each follows a drop at a time of its own, so all must vouch for an observer that is gone.
+     */
     @SuppressWarnings("FutureReturnValueIgnored")
     public static CompletableFuture<List<ObserverDefinition>> observersAt(Engine engine, long snapshot) {
         CompletableFuture<BucketBacklog> first = new CompletableFuture<>();
@@ -61,11 +69,37 @@ public final class Backlogs {
                     first.completeExceptionally(Engine.cause(failure));
                     return null;
                 });
-        return first.thenApply(bucket -> bucket.hasInSnapshot()
+        return first.thenApply(Backlogs::inSnapshot)
+                .thenCompose(seen -> wereDropped(engine, seen)
+                        .thenCompose(dropped -> dropped
+                                ? ofAll(engine, snapshot)
+                                        .thenApply(all -> seen.stream()
+                                                .filter(observer -> all.stream()
+                                                        .allMatch(bucket -> inSnapshot(bucket)
+                                                                .contains(observer)))
+                                                .toList())
+                                : CompletableFuture.completedFuture(seen)));
+    }
+
+    /** Whether any may have been. A bucket follows a drop only once the control group has confirmed it. */
+    private static CompletableFuture<Boolean> wereDropped(Engine engine, List<ObserverDefinition> observers) {
+        return observers.isEmpty()
+                ? CompletableFuture.completedFuture(false)
+                : new Orders(engine, CONFIRMING_MILLIS)
+                        .header()
+                        .handle((table, failure) -> failure != null
+                                || (table.getVersion() != 0
+                                        && !table.getObservers()
+                                                .getObserversList()
+                                                .containsAll(observers)));
+    }
+
+    private static List<ObserverDefinition> inSnapshot(BucketBacklog bucket) {
+        return bucket.hasInSnapshot()
                 ? bucket.getInSnapshot().getObserversList()
                 : bucket.getObserversList().stream()
                         .map(BucketBacklog.Observer::getDefinition)
-                        .toList());
+                        .toList();
     }
 
     private static CompletableFuture<BucketBacklog> call(Engine engine, Request.Builder request) {
@@ -109,7 +143,7 @@ public final class Backlogs {
     }
 
     private static CompletableFuture<List<BucketBacklog>> ask(
-            Engine engine, List<Range> ranges, List<BucketBacklog> answers) {
+            Engine engine, List<Range> ranges, long snapshot, List<BucketBacklog> answers) {
         List<Range> splitOff = new ArrayList<>();
         Batch.Judge judge = (index, response) -> {
             StoreException failure = failure(response);
@@ -127,12 +161,12 @@ public final class Backlogs {
                         engine.calls,
                         ranges.size(),
                         engine.deadline(),
-                        i -> request(ranges.get(i).first(), 0),
+                        i -> request(ranges.get(i).first(), snapshot),
                         judge)
                 .run()
                 .thenCompose(done -> splitOff.isEmpty()
                         ? CompletableFuture.completedFuture(answers)
-                        : ask(engine, splitOff, answers));
+                        : ask(engine, splitOff, snapshot, answers));
     }
 
     /** What a bucket gave away in the split after which it ended there. */

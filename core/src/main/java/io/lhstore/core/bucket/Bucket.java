@@ -42,6 +42,10 @@ public final class Bucket implements Machine {
     private final BucketListener listener;
     private final Availability availability;
     private final Set<ByteString> unsettledKeys = new HashSet<>();
+
+    /** Once salvage has left a commit out, the shelf's rows from this serial on are not those that the log names. */
+    private long divergedAt = Long.MAX_VALUE;
+
     private int level;
     private final long doubt;
     private long fence;
@@ -228,9 +232,13 @@ public final class Bucket implements Machine {
             // A key's versions must come in order, so what follows a lock that stays has to wait too.
             if (lock != null && (lock.getPrimary().equals(lock.getKey()) || unsettledKeys.contains(lock.getKey()))) {
                 unsettledKeys.add(lock.getKey());
+                divergedAt = Math.min(divergedAt, pending.shelf().serial());
                 // A later leader in this log takes its number to be free.
                 long free = Collections.max(locks.keySet()) + (1L << 32);
                 lock(unlock(lock.getLock()).toBuilder().setLock(free).build());
+            } else if (!unsettledKeys.isEmpty()
+                    && BucketCommand.decode(command) instanceof BucketCommand.Shelve shelve) {
+                pending.salvage(shelve.order(), divergedAt);
             } else if (lock != null || !ends) {
                 apply(BucketCommand.decode(command), replica);
             }
@@ -297,7 +305,7 @@ public final class Bucket implements Machine {
     private void take(RestoreStep step) {
         pending.stepRestore();
         if (availability.take(step, newest)) {
-            pending.clear();
+            pending.clear(step.getTimestamp() != 0 ? step.getTimestamp() : newest);
             rows.change(new RowChange.Clear(range()));
         }
     }

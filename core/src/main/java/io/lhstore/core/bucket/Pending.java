@@ -236,6 +236,19 @@ public final class Pending implements BucketListener {
         }
     }
 
+    /** Obeys only as far as the rows below that serial go. The next leader finds the others, and surveys the shelf. */
+    void salvage(ShelfOrder order, long serial) {
+        List<ByteString> known = order.getTakeBack().getNoticesList().stream()
+                .filter(key -> Shelved.of(key).serial() < serial)
+                .toList();
+        obey(order.toBuilder()
+                .setTakeBack(NoticeList.newBuilder().addAllNotices(known))
+                .clearLapEnded()
+                .clearDiscard()
+                .clearSurvey()
+                .build());
+    }
+
     /** It was pending when a backup was taken. */
     void restore(ByteString notice, long commit) {
         if (!isDefined(Notices.observer(notice))) {
@@ -270,10 +283,10 @@ public final class Pending implements BucketListener {
         searched.clear();
     }
 
-    /** The shelf and the ledger go with the rows. */
-    void clear() {
+    /** The shelf and the ledger go with the rows, and so does what a restore has loaded. Replicas of level 3 keep nothing. */
+    void clear(long loadedAt) {
         shelf.clear();
-        removeAll(_ -> true);
+        removeAll(notification -> !shelf.isInUse() || notification.isPage() || notification.since >= loadedAt);
     }
 
     void define(ObserverSet newer) {

@@ -11,7 +11,6 @@ import io.lhstore.core.runtime.Call;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
-import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Shelved;
 import io.lhstore.protocol.wire.AskBacklog;
 import io.lhstore.protocol.wire.BucketBacklog;
@@ -122,9 +121,15 @@ final class Listing {
     }
 
     private void reply(@Nullable ByteString resume) {
-        Range read =
-                new Range(Keys.position(first), resume == null ? bucket.range().last() : Keys.position(resume));
-        notices.stream().filter(notice -> read.contains(Keys.position(notice))).forEach(answer::addNotices);
+        for (ByteString notice : notices) {
+            // One that is in memory belongs to the page that would have its rows, so that it may move between two
+            // pages.
+            ByteString stem = Shelved.history(notice, 0, 0).stem();
+            if ((Keys.ORDER.compare(stem, first) >= 0 || first.startsWith(stem))
+                    && (resume == null || Keys.ORDER.compare(stem, resume) < 0)) {
+                answer.addNotices(notice);
+            }
+        }
         call.reply(Response.newBuilder().setBacklog(resume == null ? answer : answer.setResume(resume)));
     }
 }
