@@ -28,7 +28,6 @@ public class Known {
                     ProcessHandle.of(Long.parseLong(a[2])).orElseThrow().destroyForcibly();
                 }
                 case "counter" -> counter();
-                case "old-snapshot" -> oldSnapshot();
                 case "late" -> late(a[1], Path.of(a[2]), a[3]);
                 case "coordinated" -> coordinated(Path.of(a[1]));
                 case "die-and-kill" -> dieAndKill(a[1], a[2], Long.parseLong(a[3]));
@@ -118,33 +117,6 @@ public class Known {
         }
         Arrays.sort(times);
         return times[times.length / 2];
-    }
-
-    /** The cluster has a snapshot limit of 40 s. */
-    static void oldSnapshot() throws Exception {
-        Key key = Key.of("page", "title");
-        put(key, "old");
-        long at = store.admin().holds().create("nightly", Duration.ofDays(1)).timestamp();
-        put(key, "new");
-        Thread.sleep(TRIGGER ? 45_000 : 5_000);
-        try (Snapshot held = store.snapshotAt(at)) {
-            long opened = System.nanoTime();
-            for (int second = 0; second < 25; second++) {
-                if (second == 5) {
-                    store.admin().holds().release("nightly");
-                }
-                try {
-                    held.get(Key.of("row" + second, ""));
-                } catch (SnapshotTooOldException e) {
-                    System.out.println("1 WRONG: with a limit of 40 s, a snapshot was too old after being open for "
-                            + (System.nanoTime() - opened) / 1_000_000_000 + " s, of which the hold lasted 5");
-                    return;
-                }
-                Thread.sleep(1000);
-            }
-            System.out.println("0 RIGHT: after 25 s the snapshot reads "
-                    + text(held.get(key).orElseThrow()));
-        }
     }
 
     /** Gives an order, whose first copy the proxy delays by 6 s, and then the opposite one. */

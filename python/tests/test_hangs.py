@@ -25,6 +25,7 @@ class FakeNode:
     def __init__(self, host="127.0.0.1", port=0):
         self.code = OK
         self.clock = 100
+        self.fence = 0
         self.reported = []
         self._listener = socket.create_server((host, port))
         self.port = self._listener.getsockname()[1]
@@ -51,7 +52,7 @@ class FakeNode:
         answer = Frame(cluster=7, supported_level=4)
         for request in frame.requests:
             self.clock += 1
-            response = answer.responses.add(id=request.id, code=self.code, timestamp=self.clock)
+            response = answer.responses.add(id=request.id, code=self.code, timestamp=self.clock, fence=self.fence)
             for _ in request.coordinate.read.keys:
                 response.coordinated.found.add()
         return answer
@@ -225,6 +226,18 @@ def test_a_snapshot_at_a_timestamp_is_reported_before_it_opens():
     node = FakeNode()
     with lhstore.connect(node.address) as store, store.snapshot(at=50):
         assert 50 in node.reported
+
+
+def test_a_snapshot_below_the_fence_is_never_reported():
+    node = FakeNode()
+    node.fence = 60
+
+    async def main():
+        async with lhstore.aio.connect(node.address) as store, store.snapshot(at=50), store.snapshot(at=70):
+            await until(lambda: len(node.reported) >= 2)
+
+    asyncio.run(main())
+    assert set(node.reported) == {70}
 
 
 def test_a_snapshot_that_is_too_old_hides_no_later_one():

@@ -255,7 +255,8 @@ class Attempt:
         if not 0 < timestamp <= newest:
             raise ValueError(f"{timestamp} is no timestamp, or is in the future: the newest is {newest}")
         try:
-            await self._cluster.report_open(timestamp, self._generation, deadline)
+            if timestamp >= (await self._cluster.report_open(0, self._generation, deadline)).fence:
+                await self._cluster.report_open(timestamp, self._generation, deadline)
         except RecoveredError:
             await self._start_at(timestamp, deadline)
         else:

@@ -248,7 +248,9 @@ class Cluster:
                 await self.find_nodes()
 
     async def report_open(self, timestamp: int, generation: int, deadline: float) -> Message:
-        return await self.call(Request(timestamps={"oldest_open": timestamp}), generation, deadline)
+        response = await self.call(Request(timestamps={"oldest_open": timestamp}), generation, deadline)
+        self.open_snapshots.fence = response.fence
+        return response
 
     async def _report_oldest(self, timestamp: int) -> None:
         await self.report_open(timestamp, self.generation, self.now() + REPORT_SECONDS)

@@ -12,6 +12,8 @@ REPORT_SECONDS = 2.0
 class OpenSnapshots:
     def __init__(self) -> None:
         self._timestamps: dict[int, int] = {}
+        #: No report can keep a snapshot below this, and one would only stop clean-up.
+        self.fence = 0
 
     def add(self, owner: object, timestamp: int) -> None:
         self._timestamps[id(owner)] = timestamp
@@ -21,6 +23,7 @@ class OpenSnapshots:
 
     def clear(self) -> None:
         self._timestamps.clear()
+        self.fence = 0
 
     async def keep_reporting(self, report: Callable[[int], Awaitable[object]]) -> None:
         """Reports the oldest at least every `REPORT_SECONDS`, and sooner if it is a new one that lasts."""
@@ -31,7 +34,7 @@ class OpenSnapshots:
             await asyncio.sleep(TICK_SECONDS)
             # Whatever fails, the next tick tries again: no caller would learn that the reports had ended.
             with contextlib.suppress(Exception):
-                oldest = min(self._timestamps.values(), default=0)
+                oldest = min((t for t in self._timestamps.values() if t >= self.fence), default=0)
                 lasting, before = oldest == before, oldest
                 if oldest and (clock() >= due or (lasting and oldest != reported)):
                     await report(oldest)

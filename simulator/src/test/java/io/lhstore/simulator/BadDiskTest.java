@@ -170,7 +170,7 @@ class BadDiskTest extends Script {
         assertThat(named).as("the disk is called stuck").isTrue();
     }
 
-    @KnownIssue("what holds up clean-up")
+    @Test
     void noSnapshotIsBlamedAfterAPowerLoss() {
         start(3, 1);
         cluster.hosts().forEach(Host::crash);
@@ -181,7 +181,7 @@ class BadDiskTest extends Script {
             holdups().forEach(holdup -> causes.add(holdup.getCause()));
         }
 
-        assertThat(causes).as("what holds up clean-up").noneMatch(cause -> cause.contains("snapshot at timestamp 0"));
+        assertThat(causes).as("what holds up clean-up").noneMatch(cause -> cause.contains("snapshot at timestamp"));
     }
 
     private void assertWritesAreQuick() {

@@ -166,8 +166,15 @@ class HoldingBackTest extends Script {
 
         int[] beside = {0};
         int flood = commitsOf(clients, 8, () -> {
-            assertThat(flooded.inspect().getStartDelayMillis()).isGreaterThan(500);
-            assertThat(flooded.inspect().getQueueMillis()).isLessThan(100);
+            // The delay swings with a period of about a second.
+            int samples = 30;
+            long delays = 0;
+            for (int i = 0; i < samples; i++) {
+                delays += flooded.inspect().getStartDelayMillis();
+                assertThat(flooded.inspect().getQueueMillis()).isLessThan(100);
+                world.run(100 * MILLI);
+            }
+            assertThat(delays / samples).isGreaterThan(500);
             beside[0] = rate(clients.getFirst(), calm);
         });
         assertThat(flood).isGreaterThan(peak * 9 / 10);

@@ -2,7 +2,6 @@ package io.lhstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -80,7 +79,7 @@ class NumbersAndClocksTest extends Script {
         assertThat(timestamp()).isBetween(before, before + Timestamps.ofMillis(3_600_000));
     }
 
-    @KnownIssue("a read within the retention time")
+    @Test
     void aFastClockOnTheOraclesLeaderDoesNotShortenTheRetentionTime() {
         retentionMillis = 60_000;
         start(3, 1);
@@ -95,6 +94,8 @@ class NumbersAndClocksTest extends Script {
         assertThat(send(getAt("a/", then)).getCode())
                 .as("a read within the retention time")
                 .isEqualTo(Response.Code.OK);
+        seconds(30);
+        assertThat(send(getAt("a/", then)).getCode()).isEqualTo(Response.Code.TOO_OLD);
     }
 
     private void hold(long timestamp, long millis) {

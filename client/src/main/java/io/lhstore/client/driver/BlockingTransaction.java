@@ -11,6 +11,7 @@ import io.lhstore.client.Snapshot;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.engine.CommitStage;
+import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Mishaps;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
@@ -156,8 +157,13 @@ public final class BlockingTransaction implements Transaction {
     @Override
     public Stream<Entry> scan(Scan scan) {
         checkOpen();
+        ScanPages pages = new ScanPages(driver, timestamp(), scan);
         return stream(
-                new ScanPages(driver, timestamp(), scan),
+                (prefix, from, limit) -> pages.fetch(prefix, from, limit).whenComplete((page, failure) -> {
+                    if (failure != null && Engine.cause(failure) instanceof SnapshotTooOldException) {
+                        driver.post(engine -> txn.noteTooOld());
+                    }
+                }),
                 ScanPages.prefixes(scan),
                 scan.from(),
                 key -> !ScanFilters.isBeyond(scan.filter(), key),
@@ -187,7 +193,12 @@ public final class BlockingTransaction implements Transaction {
         Pager pages = ScanPages.changes(driver, sinceTimestamp, timestamp(), scan, false);
         return Stream.iterate(List.<Response.Entry>of(), Objects::nonNull, page -> {
                     checkOpen();
-                    return pages.next();
+                    try {
+                        return pages.next();
+                    } catch (SnapshotTooOldException e) {
+                        driver.await(engine -> txn.noteIfTooOld().exceptionally(unanswered -> null));
+                        throw e;
+                    }
                 })
                 .flatMap(List::stream)
                 .map(entry -> new Change(

@@ -114,15 +114,18 @@ public final class Engine {
             return CompletableFuture.failedFuture(new IllegalArgumentException(timestamp + " is not a timestamp"));
         }
         Txn snapshot = begin();
-        snapshot.startAt(timestamp);
-        return timestamp()
-                .thenApply(fresh -> {
+        long deadline = deadline();
+        // The first answer says whether it can be kept. It counts as open once the oracle has heard of it.
+        return oracle.timestamp(deadline)
+                .thenCompose(fresh -> {
                     if (timestamp > fresh) {
                         throw new IllegalArgumentException(
                                 "timestamp " + timestamp + " is in the future: the newest is " + fresh);
                     }
-                    snapshot.noteGeneration();
-                    return snapshot;
+                    snapshot.startAt(timestamp);
+                    return oracle.canKeep(timestamp)
+                            ? oracle.timestamp(deadline).thenApply(heard -> snapshot)
+                            : CompletableFuture.completedFuture(snapshot);
                 })
                 .whenComplete((opened, failure) -> {
                     if (failure != null) {

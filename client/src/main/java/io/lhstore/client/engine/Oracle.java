@@ -8,6 +8,7 @@ import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,11 @@ final class Oracle {
     private final Map<Txn, Long> open = new LinkedHashMap<>();
 
     private long oldestOpen;
+    private long newestAtCheck;
+    /** No report can keep a snapshot below this, in the generation {@link #fenceOf}. */
+    private long fence;
+
+    private long fenceOf;
     private long reported;
     private long reportedAt;
     private @Nullable Call latest;
@@ -60,8 +66,15 @@ final class Oracle {
 
     void hold(Txn txn, long timestamp) {
         open.put(txn, timestamp);
-        oldestOpen = oldestOpen == 0 ? timestamp : Math.min(oldestOpen, timestamp);
+        if (canKeep(timestamp)) {
+            oldestOpen = oldestOpen == 0 ? timestamp : Math.min(oldestOpen, timestamp);
+        }
         checker.wake();
+    }
+
+    /** A report of any other snapshot would only stop clean-up. */
+    boolean canKeep(long timestamp) {
+        return timestamp >= fence || fenceOf != calls.cluster();
     }
 
     void release(Txn txn) {
@@ -106,6 +119,8 @@ final class Oracle {
             return;
         }
         forget(batch);
+        fence = response.getFence();
+        fenceOf = calls.cluster();
         cluster.noteIssued(calls.cluster(), response.getTimestamp(), response.getTimestamp() + batch.size() - 1);
         for (int i = 0; i < batch.size(); i++) {
             batch.get(i).timestamp.complete(response.getTimestamp() + i);
@@ -133,11 +148,16 @@ final class Oracle {
 
     private boolean check() {
         expireWaiters();
-        long before = oldestOpen;
-        oldestOpen = open.values().stream().mapToLong(Long::longValue).min().orElse(0);
+        LongSummaryStatistics kept = open.values().stream()
+                .mapToLong(Long::longValue)
+                .filter(this::canKeep)
+                .summaryStatistics();
+        oldestOpen = kept.getCount() == 0 ? 0 : kept.getMin();
         // A snapshot that is gone by the next check needs no report of its own.
-        boolean lasting = oldestOpen != 0 && oldestOpen == before;
-        if (lasting && waiting.isEmpty() && (oldestOpen != reported || timers.now() - reportedAt >= REPORT_MILLIS)) {
+        boolean lasting = oldestOpen != 0 && oldestOpen <= newestAtCheck;
+        newestAtCheck = kept.getMax();
+        boolean covered = reported != 0 && reported <= oldestOpen && timers.now() - reportedAt < REPORT_MILLIS;
+        if (lasting && !covered && waiting.isEmpty()) {
             waiting.add(new Waiter(new CompletableFuture<>(), null, timers.now() + REPORT_MILLIS));
         }
         return !open.isEmpty() || !waiting.isEmpty() || !inFlight.isEmpty();

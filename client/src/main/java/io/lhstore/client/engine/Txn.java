@@ -96,12 +96,8 @@ public final class Txn {
         return generation;
     }
 
-    void noteGeneration() {
-        generation = engine.calls.cluster();
-    }
-
     private long hold(long timestamp) {
-        noteGeneration();
+        generation = engine.calls.cluster();
         if (!closed) {
             engine.oracle.hold(this, timestamp);
         }
@@ -214,8 +210,24 @@ public final class Txn {
     }
 
     private @Nullable StoreException readFailure(Response response) {
-        beaten |= response.getCode() == Response.Code.TOO_OLD && !committing;
+        if (response.getCode() == Response.Code.TOO_OLD) {
+            noteTooOld();
+        }
         return response.getCode() == Response.Code.OK ? null : Engine.failure(response);
+    }
+
+    /** A read at its start was refused as too old. */
+    public void noteTooOld() {
+        beaten |= !committing;
+    }
+
+    /** For a refusal as too old that may be about another timestamp, which no rerun would mend. */
+    public CompletableFuture<Void> noteIfTooOld() {
+        return engine.timestamp().thenCompose(fresh -> start()).thenAccept(timestamp -> {
+            if (!engine.oracle.canKeep(timestamp)) {
+                noteTooOld();
+            }
+        });
     }
 
     /** Gives the commit timestamp; with no writes, the start. Success closes it. */

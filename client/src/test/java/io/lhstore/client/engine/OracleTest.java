@@ -46,6 +46,10 @@ class OracleTest {
         assertThat(failureOf(future)).isInstanceOf(IllegalArgumentException.class);
         CompletableFuture<Txn> present = script.engine.snapshotAt(102);
         script.issueTimestamps();
+        Sent report = script.expectOne("2 timestamps 1");
+        assertThat(report.request().getTimestamps().getOldestOpen()).isEqualTo(102);
+        assertThat(present).isNotDone();
+        script.issue(report);
         assertThat(present.join().start()).isCompletedWithValue(102L);
     }
 

@@ -1,5 +1,6 @@
 package io.lhstore.core.control;
 
+import io.lhstore.core.runtime.SteadyClock;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Layout;
@@ -11,9 +12,6 @@ import java.util.Map;
 
 /** Time as most live nodes report it, by which keys expire and holds end. No single clock moves it ahead. */
 final class ClusterClock {
-    /** Above the gaps between reports, so that they cost a right clock no time. */
-    private static final long MOST_CREDIT_MILLIS = 2000;
-
     private static final long READING_MILLIS = 50;
 
     private record Heard(long wallMillis, long at) {}
@@ -22,20 +20,17 @@ final class ClusterClock {
     private final long downMillis;
     private final Map<Integer, Heard> heard = new HashMap<>();
     private final Heard unheard;
+    private final SteadyClock steady;
 
     private long wall;
     private long readAt;
-    private long steady;
-    private long advancedAt;
-
-    /** How far the others' time has gone on beyond {@link #steady}. */
-    private long credit;
 
     ClusterClock(Layout layout, Settings settings, long now) {
         this.layout = layout;
         downMillis = settings.get(Setting.DOWN_MILLIS);
         unheard = new Heard(0, now);
-        readAt = advancedAt = now;
+        steady = new SteadyClock(now);
+        readAt = now;
     }
 
     void hear(Report report, long now) {
@@ -44,15 +39,10 @@ final class ClusterClock {
 
     void advance(long now) {
         if (now - readAt >= READING_MILLIS) {
-            long before = wall;
             wall = median(now);
             readAt = now;
-            credit = Math.min(MOST_CREDIT_MILLIS, credit + (before == 0 ? 0 : Math.max(0, wall - before)));
         }
-        long passed = wall == 0 ? now - advancedAt : Math.min(now - advancedAt, credit);
-        credit = Math.max(0, credit - passed);
-        steady += passed;
-        advancedAt = now;
+        steady.advance(now, wall);
     }
 
     /** The latest time of day that most live nodes have reached, or 0 if too few have said. */
@@ -62,7 +52,7 @@ final class ClusterClock {
 
     /** From any origin. It never steps, and runs as fast as the slower of this node's clock and most nodes'. */
     long steadyMillis() {
-        return steady;
+        return steady.millis();
     }
 
     private long median(long now) {

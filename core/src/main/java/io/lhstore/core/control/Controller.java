@@ -1,5 +1,6 @@
 package io.lhstore.core.control;
 
+import io.lhstore.core.oracle.Pins;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.FeatureLevel;
@@ -56,8 +57,9 @@ public final class Controller {
     final Holds holds;
     final ClusterClock clock;
     final Jobs jobs;
-    private long collectable;
+    private final Collectable collectable;
     private long oracleHeardAt;
+    private boolean oracleWaits = true;
     private long lastCallMillis;
     private long now;
     private long nextPass;
@@ -73,6 +75,7 @@ public final class Controller {
         plan = new Plan(layout, roster);
         Placer placer = new Placer(plan, ring, settings.getInt(Setting.MOVES_PER_NODE), random);
         safePoint = new SafePoint(layout, settings);
+        collectable = new Collectable(layout);
         clock = new ClusterClock(layout, settings, nowMillis);
         holds = new Holds(layout.holds(), safePoint::fence);
         facts = new Facts(plan, safePoint);
@@ -102,12 +105,13 @@ public final class Controller {
         boolean tooOld = FeatureLevel.of(report.getMember().getFeatureLevel()) < layout.featureLevel();
         if (!tooOld && roster.hear(report, now)) {
             slowNodes.hear(roster.get(report.getMember().getId()), report.getVitals());
-            collectable = report.getCollectable() != 0 ? report.getCollectable() : collectable;
+            collectable.hear(report);
             clock.hear(report, nowMillis);
             jobs.hear(report);
             for (GroupFact fact : report.getGroupsList()) {
                 if (fact.getGroup() == Groups.ORACLE) {
                     oracleHeardAt = now;
+                    oracleWaits = report.getCollectable() == 0;
                 }
                 // A leader that has been deposed, and doesn't know yet, may hear of nodes that joined since.
                 if (fact.getConfiguration().getVotersList().stream().allMatch(voter -> roster.find(voter) != null)) {
@@ -192,9 +196,9 @@ public final class Controller {
             nextBalance = now + 2 * passMillis;
             place();
         }
-        safePoint.hearCollectable(jobs.limit(holds.limit(collectable)));
+        safePoint.hearCollectable(collectable.beside(Pins.oldest(holds.all(), jobs.all())));
         safePoint.advance(plan, now);
-        holdups.review(isOracleSilent());
+        holdups.review(isOracleSilent(), oracleWaits);
         return delta();
     }
 

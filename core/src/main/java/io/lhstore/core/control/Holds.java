@@ -19,9 +19,6 @@ final class Holds {
     /** Every delta of the table carries them all. */
     private static final int MOST = 100;
 
-    /** The time that is left goes into the table this often. A change of leader makes a hold up to so much longer. */
-    private static final long COUNTDOWN_MILLIS = 10_000;
-
     /** By the node's own time. */
     private final Map<String, Long> ends = new HashMap<>();
 
@@ -39,14 +36,6 @@ final class Holds {
         return holds;
     }
 
-    /** The fence may rise this far. */
-    long limit(long collectable) {
-        return holds.stream()
-                .filter(hold -> !hold.getDeletionsOnly())
-                .mapToLong(NamedHold::getTimestamp)
-                .reduce(collectable, Math::min);
-    }
-
     /** What no node has cleaned up yet, of all that this kind of hold keeps. */
     private long oldestToHold(boolean deletionsOnly) {
         return deletionsOnly && !holds.isEmpty()
@@ -54,6 +43,7 @@ final class Holds {
                 : fence.getAsLong();
     }
 
+    /** {@code now} counts from the start of the tenure. */
     void expire(long now, long wallMillis) {
         holds.forEach(hold -> ends.putIfAbsent(
                 hold.getName(),
@@ -62,7 +52,7 @@ final class Holds {
         holds.removeIf(hold -> !ends.containsKey(hold.getName()));
         holds.replaceAll(hold -> {
             long left = Objects.requireNonNull(ends.get(hold.getName())) - now;
-            return hold.getLeftMillis() > 0 && hold.getLeftMillis() - left < COUNTDOWN_MILLIS
+            return hold.getLeftMillis() > 0 && hold.getLeftMillis() - left < Countdown.stepMillis(now)
                     ? hold
                     : hold.toBuilder()
                             .setLeftMillis(left)

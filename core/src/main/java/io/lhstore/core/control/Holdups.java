@@ -50,7 +50,7 @@ final class Holdups {
         return holdups;
     }
 
-    void review(boolean oracleSilent) {
+    void review(boolean oracleSilent, boolean oracleWaits) {
         if (plan.now() < nextReview) {
             return;
         }
@@ -60,8 +60,16 @@ final class Holdups {
         holdups = new ArrayList<>();
         if (safePoint.safe() < safePoint.fence()) {
             watch(Work.CLEAN_UP, 0, -safePoint.fence(), this::whyUnclean);
-        } else {
-            watch(Work.CLEAN_UP, 0, safePoint.collectable(), () -> whyNothingExpires(oracleSilent));
+        } else if (oracleSilent) {
+            watch(Work.CLEAN_UP, 0, safePoint.collectable(), () -> "the oracle has no leader");
+        } else if (oracleWaits) {
+            watch(
+                    Work.CLEAN_UP,
+                    0,
+                    safePoint.collectable(),
+                    () -> "the oracle has a new leader, which waits to hear of the open snapshots");
+        } else if (safePoint.collectable() > 1) {
+            watch(Work.CLEAN_UP, 0, safePoint.collectable(), this::whyNothingExpires);
         }
         if (splitter.wanted() > plan.image()) {
             watch(Work.SPLITS, 0, plan.image(), this::whyNoSplit);
@@ -128,11 +136,9 @@ final class Holdups {
         return "a bucket is splitting";
     }
 
-    private String whyNothingExpires(boolean oracleSilent) {
-        return oracleSilent
-                ? "the oracle has no leader"
-                : "the snapshot at timestamp " + safePoint.collectable()
-                        + " is still open or held: `lhstore top` shows by whom";
+    private String whyNothingExpires() {
+        return "the snapshot at timestamp " + safePoint.collectable()
+                + " is still open or held: `lhstore top` shows by whom";
     }
 
     private String whyNoSplit() {

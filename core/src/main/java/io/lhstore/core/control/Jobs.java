@@ -12,7 +12,6 @@ import io.lhstore.protocol.wire.JobProgress;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Report;
 import io.lhstore.protocol.wire.RestorePlan;
-import io.lhstore.protocol.wire.SweepTask;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -72,15 +71,6 @@ final class Jobs {
     void hear(Report report) {
         report.getGroupsList().forEach(restore::hear);
         sweep.hear(report);
-    }
-
-    /** The fence may rise this far: a rewind reads an old snapshot. */
-    long limit(long collectable) {
-        return jobs.stream()
-                .filter(job ->
-                        SweepPlans.isRunning(job) && job.getSweep().getTask().getAction() == SweepTask.Action.REWIND)
-                .mapToLong(job -> job.getSweep().getTask().getTo())
-                .reduce(collectable, Math::min);
     }
 
     /** Returns why not, or null. An order about a round that is over is no error: its sender sees that in the answer. */

@@ -5,9 +5,6 @@ import io.lhstore.protocol.wire.Parameters;
 
 /** The cluster's parameters, as an operator changes them and as a period of maintenance runs out. */
 final class Reconfiguration {
-    /** The time that is left goes into the table this often, so a new controller goes on from it with no clock. */
-    private static final long COUNTDOWN_MILLIS = 5000;
-
     private Parameters parameters;
     private long countedAt;
 
@@ -36,7 +33,7 @@ final class Reconfiguration {
 
     void countDown(long now) {
         long left = parameters.getMaintenanceMillis();
-        if (left > 0 && now - countedAt >= Math.min(left, COUNTDOWN_MILLIS)) {
+        if (left > 0 && now - countedAt >= Math.min(left, Countdown.stepMillis(now))) {
             parameters = parameters.toBuilder()
                     .setMaintenanceMillis(Math.max(0, left - (now - countedAt)))
                     .build();

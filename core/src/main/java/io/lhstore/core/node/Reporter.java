@@ -238,7 +238,7 @@ final class Reporter {
                 continue;
             }
             if (replica.service() instanceof OracleService oracle) {
-                report.setCollectable(oracle.collectable());
+                report.setCollectable(oracle.collectable()).setCollectableVersion(oracle.collectableVersion());
             }
             GroupFact fact = fact(replica, machine);
             if (isNews(fact) || (reports + fact.getGroup()) % rotation == 0) {

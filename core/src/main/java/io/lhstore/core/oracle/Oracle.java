@@ -26,6 +26,10 @@ public final class Oracle implements Machine {
         return ceiling.getSkipsList();
     }
 
+    List<Ceiling.Offer> offers() {
+        return ceiling.getOffersList();
+    }
+
     @Override
     public long newestTimestamp() {
         return ceiling();

@@ -4,15 +4,15 @@ import io.lhstore.core.replica.Service;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Basics;
 import io.lhstore.core.runtime.Call;
-import io.lhstore.core.runtime.Period;
+import io.lhstore.core.runtime.SteadyClock;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.Ceiling;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 
 /**
@@ -23,14 +23,18 @@ import java.util.Queue;
  * would be too low. A reader may be told of them before that, so that its first read and the round overlap.
  */
 public final class OracleService implements Service {
+    private static final int OFFERS_LEVEL = 4;
+
+    /** A clock that runs fast adds a skip whenever it has gained this part of the retention time. */
+    private static final int SKIPS_PER_RETENTION = 64;
+
     private final Oracle oracle;
     private final Tenure tenure;
     private final Basics context;
     private final long lead;
     private final Skips skips;
-
-    /** By then, clients have repeated what they told the last leader of their snapshots. */
-    private final long informedAt;
+    private final Retention retention;
+    private final SteadyClock steady;
 
     private final Queue<Call> waiting = new ArrayDeque<>();
     private long next;
@@ -38,50 +42,44 @@ public final class OracleService implements Service {
     private long tickedAt;
     private long stepsLeft;
 
-    /** The oldest snapshots reported open in this period, and in the one before. */
-    private long held = Long.MAX_VALUE;
+    /** Where {@link #next} was at the last tick, plus the jumps since. */
+    private long expected;
 
-    private long heldBefore = Long.MAX_VALUE;
-    private final Period holdPeriod;
+    private long confirmedVersion;
 
     OracleService(Oracle oracle, Tenure tenure) {
         this.oracle = oracle;
         this.tenure = tenure;
         context = tenure.context();
         lead = Timestamps.ofMillis(context.settings.get(Setting.CEILING_MILLIS));
-        holdPeriod = new Period(context.clock, Limits.SNAPSHOT_HOLD_MILLIS);
         stepsLeft = lead;
         skips = new Skips(oracle.skips());
         if (oracle.ceiling() > lead) {
             // The last leader may have used none of what it had reserved.
             skips.add(oracle.ceiling() - lead, oracle.ceiling());
         }
-        informedAt = context.now() + (oracle.ceiling() == 0 ? 0 : Limits.SNAPSHOT_HOLD_MILLIS);
+        retention = new Retention(context, oracle, skips);
+        steady = new SteadyClock(context.now());
+        confirmedVersion = context.layout.version();
         tickedAt = context.now();
-        next = Math.max(1, oracle.ceiling());
+        expected = next = Math.max(1, oracle.ceiling());
         tick();
     }
 
     /** Nothing below this need be kept, or 0 while clients may not yet have told this leader of their snapshots. */
     public long collectable() {
-        if (context.now() < informedAt) {
-            return 0;
-        }
-        long retention = context.layout.parameters().getRetentionMillis();
         // The next leader starts at the applied ceiling, which must not be too old already.
-        long newest = Math.min(next, oracle.ceiling());
-        long longestHold =
-                skips.before(newest, Timestamps.ofMillis(context.settings.get(Setting.SNAPSHOT_LIMIT_MILLIS)));
-        long hold = Math.max(Math.min(held, heldBefore), longestHold);
-        return Math.max(0, Math.min(skips.before(newest, Timestamps.ofMillis(retention)), hold));
+        return retention.collectable(Math.min(next, oracle.ceiling()));
+    }
+
+    /** It still led after it had this table, so no successor can have heard of a snapshot that was opened before. */
+    public long collectableVersion() {
+        return confirmedVersion;
     }
 
     @Override
     public void serve(Call call) {
-        long open = call.request().getTimestamps().getOldestOpen();
-        if (open > 0) {
-            held = Math.min(held, open);
-        }
+        retention.hearOpen(call.request().getTimestamps().getOldestOpen());
         stepPast(call.request().getTimestamps().getAbove());
         waiting.add(call);
         issue();
@@ -111,17 +109,25 @@ public final class OracleService implements Service {
             advanceTo(context.layout.fence());
         }
         tickedAt = context.now();
-        if (holdPeriod.isDue()) {
-            heldBefore = held;
-            held = Long.MAX_VALUE;
-        }
+        compareWithTime();
+        retention.tick();
         waiting.removeIf(Call::isAnswered);
         issue();
     }
 
+    private void compareWithTime() {
+        long passed = Timestamps.ofMillis(steady.advance(context.now(), context.clock.median()));
+        long retained = Timestamps.ofMillis(context.layout.parameters().getRetentionMillis());
+        skips.gain(next - expected - passed, next, Math.max(lead, retained / SKIPS_PER_RETENTION));
+        expected = next;
+    }
+
     private void advanceTo(long timestamp) {
-        if (timestamp > next + lead && next > 1) {
-            skips.add(next, timestamp);
+        if (timestamp > next + lead) {
+            expected += timestamp - next;
+            if (next > 1) {
+                skips.add(next, timestamp);
+            }
         }
         next = Math.max(next, timestamp);
     }
@@ -142,9 +148,14 @@ public final class OracleService implements Service {
             proposedCeiling = next + lead;
             Ceiling ceiling = Ceiling.newBuilder()
                     .setTimestamp(proposedCeiling)
-                    .addAllSkips(skips.above(context.layout.safePoint()))
+                    .addAllSkips(skips.above(context.layout.safePoint(), next, lead))
+                    .addAllOffers(context.layout.featureLevel() < OFFERS_LEVEL ? List.of() : retention.offers(next))
                     .build();
-            tenure.propose(ceiling.toByteString(), this::issue);
+            long version = context.layout.version();
+            tenure.propose(ceiling.toByteString(), () -> {
+                confirmedVersion = version;
+                issue();
+            });
         }
     }
 
@@ -152,6 +163,7 @@ public final class OracleService implements Service {
         if (call.request().getTimestamps().getPreview()) {
             call.reply(Response.newBuilder().setCode(Response.Code.PREVIEW).setTimestamp(first));
         }
-        tenure.confirm(() -> call.reply(Response.newBuilder().setTimestamp(first)));
+        Response.Builder answer = Response.newBuilder().setTimestamp(first);
+        tenure.confirm(() -> call.reply(answer.setFence(context.layout.fence())));
     }
 }

@@ -65,6 +65,11 @@ public final class Clock {
         return Math.max(believed(witnessed), Math.max(believed(wall), believed(median)));
     }
 
+    /** The middle one of this clock and those that it hears, or 0 before it has compared them. */
+    public long median() {
+        return median;
+    }
+
     private static long believed(long millis) {
         return Timestamps.ofMillis(millis) < Timestamps.LATEST_BELIEVED ? millis : 0;
     }

@@ -2,6 +2,7 @@ package io.lhstore.core.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.core.oracle.Pins;
 import io.lhstore.protocol.wire.HoldOrder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,7 +29,7 @@ class HoldsTest {
         holds.expire(10_000, NOON + 24 * HOUR);
         assertThat(holds.all().getFirst().getUntilMillis()).isEqualTo(NOON + 25 * HOUR - 10_000);
         holds.expire(HOUR - 1, NOON - HOUR);
-        assertThat(holds.limit(100)).isEqualTo(7);
+        assertThat(Pins.oldest(holds.all(), List.of())).isEqualTo(7);
         holds.expire(HOUR, NOON - HOUR);
         assertThat(holds.all()).isEmpty();
     }

@@ -1,0 +1,33 @@
+package io.lhstore.core.runtime;
+
+/** Time from any origin. It never steps, and runs as fast as the slower of this node's clock and other nodes'. */
+public final class SteadyClock {
+    /** Above the gaps between readings of the others' time, so that they cost a right clock no time. */
+    private static final long MOST_CREDIT_MILLIS = 2000;
+
+    private long millis;
+    private long advancedAt;
+    private long wall;
+
+    /** How far the others' time has gone on beyond {@link #millis}. */
+    private long credit;
+
+    public SteadyClock(long now) {
+        advancedAt = now;
+    }
+
+    /** Takes this node's own time, and the others' time of day or 0 if that is unknown. Returns how much has passed. */
+    public long advance(long now, long wallMillis) {
+        credit = Math.min(MOST_CREDIT_MILLIS, credit + (wall == 0 ? 0 : Math.max(0, wallMillis - wall)));
+        wall = wallMillis;
+        long passed = wall == 0 ? now - advancedAt : Math.min(now - advancedAt, credit);
+        credit = Math.max(0, credit - passed);
+        millis += passed;
+        advancedAt = now;
+        return passed;
+    }
+
+    public long millis() {
+        return millis;
+    }
+}

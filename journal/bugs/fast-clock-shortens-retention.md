@@ -1,0 +1,25 @@
+# A fast clock on the oracle's leader shortened the retention time
+
+## Found by
+
+A model, by reading.
+
+## How it showed
+
+With the leader's clock at twice the speed, a snapshot of 50 s ago was too old under a retention time of 60 s.
+
+## Cause
+
+The oracle left only single jumps of 3 s or more out of a version's age.
+
+## Fix
+
+It now sums by how much its timestamps outrun the slower of its own clock and the middle one of those that it hears, and leaves that out too. The sum becomes a skip at a 64th of the retention time, which bounds their number.
+
+## Test
+
+`NumbersAndClocksTest.aFastClockOnTheOraclesLeaderDoesNotShortenTheRetentionTime`, which was an expected failure. It now also requires the snapshot to expire.
+
+## Cost
+
+A leader that stalls keeps versions for that much longer. Not measured.
