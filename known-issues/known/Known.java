@@ -2,7 +2,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lhstore.client.*;
 import io.lhstore.client.admin.*;
-import io.lhstore.client.recipes.Counter;
 import io.lhstore.client.testing.Crashes;
 import java.nio.file.*;
 import java.time.Duration;
@@ -27,7 +26,6 @@ public class Known {
                     put(Key.of(a[1], ""), "acknowledged");
                     ProcessHandle.of(Long.parseLong(a[2])).orElseThrow().destroyForcibly();
                 }
-                case "counter" -> counter();
                 case "late" -> late(a[1], Path.of(a[2]), a[3]);
                 case "coordinated" -> coordinated(Path.of(a[1]));
                 case "die-and-kill" -> dieAndKill(a[1], a[2], Long.parseLong(a[3]));
@@ -83,40 +81,6 @@ public class Known {
                         "" + store.admin().locate(page.getBytes(UTF_8)).bucket()))
                 .count();
         System.out.println(pages.size() + " " + unseen.size() + " " + healthy);
-    }
-
-    /** Prints the time of a read in microseconds: of a new counter, and after each 100,000 additions have been folded and have aged. */
-    static void counter() throws Exception {
-        Counter counter = new Counter(store, "visits");
-        StringBuilder times = new StringBuilder("" + readMicros(counter));
-        for (int round = 0; round < 2; round++) {
-            for (int batch = 0; batch < 100; batch++) {
-                List<java.util.concurrent.CompletableFuture<Object>> all = new ArrayList<>();
-                for (int i = 0; i < 1000; i++) {
-                    all.add(store.transactAsync(tx -> {
-                        counter.add(tx, 1);
-                        return null;
-                    }));
-                }
-                all.forEach(java.util.concurrent.CompletableFuture::join);
-                counter.fold();
-            }
-            while (counter.fold() > 0) {}
-            Thread.sleep(30_000);
-            times.append(" " + readMicros(counter));
-        }
-        System.out.println(times + " " + counter.get());
-    }
-
-    static long readMicros(Counter counter) {
-        long[] times = new long[41];
-        for (int i = 0; i < times.length; i++) {
-            long began = System.nanoTime();
-            counter.get();
-            times[i] = (System.nanoTime() - began) / 1000;
-        }
-        Arrays.sort(times);
-        return times[times.length / 2];
     }
 
     /** Gives an order, whose first copy the proxy delays by 6 s, and then the opposite one. */

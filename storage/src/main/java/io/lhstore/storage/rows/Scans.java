@@ -49,7 +49,9 @@ public final class Scans {
         if (Keys.ORDER.compare(start, endKey) >= 0) {
             return new Page(List.of(), null);
         }
-        if (query.since() == 0) {
+        if (query.since() == 0 && prefix.size() > Keys.POSITION_BYTES) {
+            return list(start, end, query);
+        } else if (query.since() == 0) {
             return page(start, end, stagedKeys(prefix, query.before()), null, query);
         }
         Range range = new Range(Keys.position(start.concat(Keys.startOf(0))), lastPositionBefore(end));
@@ -68,6 +70,50 @@ public final class Scans {
         }
         Page page = page(start, Database.after(found.last()), staged.keys(), found.slots(), query);
         return page.resume() != null ? page : new Page(page.versions(), Keys.startOf(found.last() + 1));
+    }
+
+    private Page list(ByteString start, byte[] end, Query query) throws RocksDBException {
+        DeadRun run = new DeadRun(start);
+        NavigableSet<ByteString> staged = stagedKeys(query.prefix(), query.before());
+        Page page;
+        try (StoredKeys stored = new StoredKeys(database, end, null, reader.deadSpans)) {
+            page = page(stored, start, end, staged, query, run);
+        }
+        DeadRun.Found found = run.longest(page.resume());
+        if (found != null) {
+            DeadSpans.Span claim = reader.deadSpans.claim(found.from(), found.to());
+            boolean isDead = false;
+            try {
+                isDead = isDead(found.from(), found.to());
+            } finally {
+                reader.deadSpans.settle(claim, isDead);
+            }
+        }
+        return page;
+    }
+
+    private boolean isDead(ByteString from, ByteString to) throws RocksDBException {
+        // This waits for a write that began too early to see the claim.
+        writer.stamp();
+        for (ByteString key : stagedKeys(from, Long.MAX_VALUE).subSet(from, to)) {
+            if (!isDead(reader.newest(key))) {
+                return false;
+            }
+        }
+        try (StoredKeys stored = new StoredKeys(database, to.toByteArray(), null, reader.deadSpans)) {
+            stored.seek(from);
+            for (ByteString key; (key = stored.key()) != null; stored.next()) {
+                if (!isDead(new Stored(key, stored.value()))) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    /** No read can find a value for the key. */
+    private boolean isDead(@Nullable Stored newest) {
+        return newest == null || (newest.isDeletion() && newest.stamp() < reader.floor());
     }
 
     private static long lastPositionBefore(byte[] end) {
@@ -104,14 +150,21 @@ public final class Scans {
     private Page page(
             ByteString start, byte[] end, NavigableSet<ByteString> staged, @Nullable LongList slots, Query query)
             throws RocksDBException {
-        try (StoredKeys stored = new StoredKeys(database, end, slots)) {
-            stored.seek(start);
-            ByteString endKey = UnsafeByteOperations.unsafeWrap(end);
-            return page(stored, staged.subSet(start, true, endKey, false), query);
+        try (StoredKeys stored = new StoredKeys(database, end, slots, null)) {
+            return page(stored, start, end, staged, query, null);
         }
     }
 
-    private Page page(StoredKeys stored, NavigableSet<ByteString> staged, Query query) throws RocksDBException {
+    private Page page(
+            StoredKeys stored,
+            ByteString start,
+            byte[] end,
+            NavigableSet<ByteString> allStaged,
+            Query query,
+            @Nullable DeadRun run)
+            throws RocksDBException {
+        stored.seek(start);
+        NavigableSet<ByteString> staged = allStaged.subSet(start, true, UnsafeByteOperations.unsafeWrap(end), false);
         List<Version> versions = new ArrayList<>();
         long size = 0;
         for (int seen = 0; ; seen++) {
@@ -124,9 +177,12 @@ public final class Scans {
                             && (versions.size() >= query.limit() || size >= query.bytes() || seen >= KEYS_PER_PAGE))) {
                 return new Page(versions, key);
             }
-            Version version = query.wanted().test(key)
-                    ? read(isStaged ? reader.newest(key) : new Stored(key, stored.value()), query)
-                    : null;
+            boolean wanted = query.wanted().test(key);
+            Stored newest = !wanted ? null : isStaged ? reader.newest(key) : new Stored(key, stored.value());
+            Version version = read(newest, query);
+            if (run != null) {
+                run.pass(key, wanted && isDead(newest));
+            }
             if (version != null) {
                 versions.add(version);
                 size += Stored.bytesOf(version);

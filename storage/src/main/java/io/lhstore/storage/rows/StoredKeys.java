@@ -14,6 +14,7 @@ import org.rocksdb.RocksIterator;
 /** The newest versions in RocksDB between two keys: all of them, or those in some slots of the {@link ChangeIndex}. */
 final class StoredKeys implements AutoCloseable {
     private final @Nullable LongList slots;
+    private final @Nullable DeadSpans skipped;
 
     // Absent if there are no slots, as for most of a follower's reads.
     private final @Nullable View view;
@@ -23,7 +24,8 @@ final class StoredKeys implements AutoCloseable {
     private int slot;
 
     /** The slots are in order, and null stands for all. */
-    StoredKeys(Database database, byte[] end, @Nullable LongList slots) {
+    StoredKeys(Database database, byte[] end, @Nullable LongList slots, @Nullable DeadSpans skipped) {
+        this.skipped = skipped;
         this.slots = slots;
         view = slots != null && slots.isEmpty() ? null : View.until(end, null);
         iterator = view == null ? null : database.rocks.newIterator(view.options);
@@ -52,10 +54,15 @@ final class StoredKeys implements AutoCloseable {
         settle(iterator);
     }
 
-    /** Goes on to the first key that is in one of the slots. */
+    /** Goes on to the first key that is in one of the slots, and is not skipped. */
     private void settle(RocksIterator at) throws RocksDBException {
         while (true) {
             key = Database.hasEntry(at) ? UnsafeByteOperations.unsafeWrap(at.key()) : null;
+            ByteString beyond = key == null || skipped == null ? null : skipped.endOf(key);
+            if (beyond != null) {
+                at.seek(beyond.toByteArray());
+                continue;
+            }
             if (key == null || slots == null) {
                 return;
             }

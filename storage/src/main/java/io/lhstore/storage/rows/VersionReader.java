@@ -27,6 +27,8 @@ public final class VersionReader implements AutoCloseable {
 
     private static final byte[] NO_VERSION = {};
 
+    final DeadSpans deadSpans = new DeadSpans();
+
     private final Database database;
     private final Staging staging;
     private final Clears clears;
@@ -72,6 +74,10 @@ public final class VersionReader implements AutoCloseable {
         // In this order, a reader that the filter misled holds a ticket that the cache refuses.
         boolean isNew = filter.add(key);
         cache.written(key, value, isNew);
+        // An empty value only removes a deletion.
+        if (value.limit() > 0) {
+            deadSpans.written(key);
+        }
     }
 
     /** To be called before anything below the stamp is freed or forgotten. */

@@ -1,0 +1,117 @@
+package io.lhstore.storage.rows;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Keys;
+import io.lhstore.storage.record.FlatKey;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stretches of a row that hold nothing but deletions below the floor, which a hold may keep for weeks. Listings jump over
+ * them. They are kept in memory only, and any may be forgotten.
+ *
+ * <p>A span is first claimed, then checked, and then confirmed. A write that the check missed has ended the claim.
+ */
+final class DeadSpans {
+    private static final int MOST_ROWS = 256;
+    private static final int MOST_PER_ROW = 8;
+
+    /** It includes {@code from}, but not {@code to}. Only a claim has a claimant. */
+    record Span(ByteString from, ByteString to, @Nullable Thread claimant) {
+        boolean has(ByteString key) {
+            return Keys.ORDER.compare(from, key) <= 0 && Keys.ORDER.compare(key, to) < 0;
+        }
+
+        boolean touches(Span other) {
+            return Keys.ORDER.compare(from, other.to) <= 0 && Keys.ORDER.compare(other.from, to) <= 0;
+        }
+
+        Span joined(Span other) {
+            return new Span(
+                    Keys.ORDER.compare(from, other.from) < 0 ? from : other.from,
+                    Keys.ORDER.compare(to, other.to) > 0 ? to : other.to,
+                    null);
+        }
+    }
+
+    private final Map<Long, List<Span>> byPosition = new ConcurrentHashMap<>();
+
+    static ByteString after(ByteString key) {
+        return key.concat(ByteString.copyFrom(new byte[1]));
+    }
+
+    /** The end of the confirmed span that has this key, or null. */
+    @Nullable
+    ByteString endOf(ByteString key) {
+        if (byPosition.isEmpty()) {
+            return null;
+        }
+        for (Span span : byPosition.getOrDefault(Keys.position(key), List.of())) {
+            if (span.claimant == null && span.has(key)) {
+                return span.to;
+            }
+        }
+        return null;
+    }
+
+    /** To be called once the version is staged. */
+    void written(FlatKey flat) {
+        if (byPosition.isEmpty() || !byPosition.containsKey(flat.position)) {
+            return;
+        }
+        ByteString key = ByteString.copyFrom(flat.bytes);
+        byPosition.computeIfPresent(flat.position, (_, spans) -> {
+            List<Span> left = new ArrayList<>();
+            for (Span span : spans) {
+                if (!span.has(key)) {
+                    left.add(span);
+                } else if (span.claimant == null) {
+                    left.add(new Span(span.from, key, null));
+                    left.add(new Span(after(key), span.to, null));
+                }
+            }
+            return bounded(left);
+        });
+    }
+
+    Span claim(ByteString from, ByteString to) {
+        if (byPosition.size() >= MOST_ROWS && !byPosition.containsKey(Keys.position(from))) {
+            byPosition.keySet().stream().findAny().ifPresent(byPosition::remove);
+        }
+        Span claim = new Span(from, to, Thread.currentThread());
+        byPosition.compute(Keys.position(from), (_, spans) -> {
+            List<Span> more = new ArrayList<>(spans == null ? List.of() : spans);
+            more.add(claim);
+            return more;
+        });
+        return claim;
+    }
+
+    void settle(Span claim, boolean isDead) {
+        byPosition.computeIfPresent(Keys.position(claim.from), (_, spans) -> {
+            List<Span> others = new ArrayList<>(spans);
+            if (others.remove(claim) && isDead) {
+                List<Span> touching = others.stream()
+                        .filter(span -> span.claimant == null && span.touches(claim))
+                        .toList();
+                others.removeAll(touching);
+                others.add(touching.stream().reduce(new Span(claim.from, claim.to, null), Span::joined));
+            }
+            return bounded(others);
+        });
+    }
+
+    /** The first ones stay, since a queue's deletions are at its start. */
+    private static @Nullable List<Span> bounded(List<Span> spans) {
+        return spans.isEmpty()
+                ? null
+                : spans.stream()
+                        .sorted(Comparator.comparing(Span::from, Keys.ORDER))
+                        .limit(MOST_PER_ROW)
+                        .toList();
+    }
+}

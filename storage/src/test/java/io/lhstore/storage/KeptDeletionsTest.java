@@ -1,0 +1,128 @@
+package io.lhstore.storage;
+
+import static io.lhstore.core.io.RowsContract.changes;
+import static io.lhstore.core.io.RowsContract.key;
+import static io.lhstore.core.io.RowsContract.version;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.io.Rows;
+import io.lhstore.protocol.Range;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A row that is used as a queue, while a hold keeps all deletions. */
+class KeptDeletionsTest {
+    private static final ByteString ROW = key("queue", "");
+    private static final long AGE = 1L << 40;
+
+    private final TestFolder folder = new TestFolder();
+    private Rows rows;
+    private long sequence;
+    private long clock = AGE;
+    private final AtomicInteger passed = new AtomicInteger();
+
+    @BeforeEach
+    void open(@TempDir Path path) {
+        rows = folder.reopen(path).rows();
+        rows.keepDeletionsFrom(1);
+    }
+
+    @AfterEach
+    void close() {
+        folder.close();
+    }
+
+    @Test
+    void aListingDoesNotPassTheOldDeletionsAgain() {
+        Version first = version(item(0), ++clock, "first");
+        rows.write(++sequence, List.of(first));
+        for (int round = 0; round < 3; round++) {
+            deleteAndAge(1 + round * 25_000, 25_000);
+            assertThat(list()).containsExactly(first);
+
+            assertThat(list()).containsExactly(first);
+            assertThat(passed.get()).isLessThan(10);
+        }
+        assertThat(changes(rows, Range.ALL, AGE, Long.MAX_VALUE, 10_000)).hasSize(75_001);
+    }
+
+    @Test
+    void aListingHasWhatIsWrittenAmongTheDeletions() {
+        int count = 30_000;
+        Random random = new Random(1);
+        for (int round = 0; round < 5; round++) {
+            deleteAndAge(0, count);
+            TreeMap<Integer, Version> live = new TreeMap<>();
+            for (int i = 0; i < 10; i++) {
+                CompletableFuture<?> beside = CompletableFuture.runAsync(this::list);
+                for (int written = 0; written < 20; written++) {
+                    int at = random.nextInt(count + 2);
+                    live.put(at % count, version(item(at % count), ++clock, "again"));
+                    rows.write(++sequence, List.of(live.get(at % count)));
+                }
+                beside.join();
+                rows.flush();
+
+                assertThat(list()).containsExactlyElementsOf(live.values());
+            }
+        }
+    }
+
+    @Test
+    void aSnapshotFromBeforeTheDeletionsStillListsTheColumns() {
+        writeAll(0, 5000, i -> version(item(i), AGE + 1, "v"));
+        writeAll(0, 5000, i -> version(item(i), 3 * AGE, null));
+        rows.flush();
+        rows.collect(2 * AGE);
+
+        assertThat(list()).isEmpty();
+        assertThat(list(2 * AGE)).hasSize(5000);
+    }
+
+    private static ByteString item(int number) {
+        return key("queue", "%06d".formatted(number));
+    }
+
+    private void deleteAndAge(int first, int count) {
+        long commit = ++clock;
+        writeAll(first, count, i -> version(item(i), commit, null));
+        clock += AGE;
+        rows.flush();
+        rows.collect(clock);
+    }
+
+    private void writeAll(int first, int count, IntFunction<RowChange> change) {
+        rows.write(
+                ++sequence,
+                IntStream.range(first, first + count).mapToObj(change).toList());
+    }
+
+    private List<Version> list() {
+        return list(Long.MAX_VALUE);
+    }
+
+    private List<Version> list(long before) {
+        List<Version> all = new ArrayList<>();
+        passed.set(0);
+        for (ByteString from = ROW; from != null; ) {
+            Rows.Page page = rows.scan(from, ROW, -1, before, 1000, 1 << 20, _ -> passed.incrementAndGet() > 0);
+            all.addAll(page.versions());
+            from = page.resume();
+        }
+        return all;
+    }
+}
