@@ -14,6 +14,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.profiles.internal.ProfileFileReader;
 
 @Timeout(60)
 class S3FaultsTest {
@@ -46,6 +48,12 @@ class S3FaultsTest {
         Files.move(older, folder.resolve("keys"), StandardCopyOption.REPLACE_EXISTING);
 
         assertThat(archive.list()).isEmpty();
+    }
+
+    @Test
+    void theReaderOfKeyFilesLogsNothingSinceItWouldQuoteTheirLines() {
+        assertThat(LoggerFactory.getLogger(ProfileFileReader.class).isWarnEnabled())
+                .isFalse();
     }
 
     @Test

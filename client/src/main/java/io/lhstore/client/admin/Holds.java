@@ -4,6 +4,7 @@ import io.lhstore.client.RefusedException;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.driver.BlockingTransaction;
 import io.lhstore.client.driver.Driver;
+import io.lhstore.client.engine.Orders;
 import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.HoldOrder;
@@ -79,10 +80,15 @@ public final class Holds {
     public boolean release(String name) {
         boolean held = list().stream().anyMatch(hold -> hold.name().equals(name));
         // Even if there is none: a creation whose outcome is unknown may still be on its way.
-        if (name.matches(NAME)) {
-            order(HoldOrder.newBuilder().setName(name));
+        if (!name.matches(NAME)) {
+            return held;
         }
-        return held;
+        Orders.Answer answer = cluster.order(
+                AdminRequest.newBuilder().setHold(HoldOrder.newBuilder().setName(name)));
+        return answer.stamped()
+                ? answer.before().getHoldsList().stream()
+                        .anyMatch(hold -> hold.getName().equals(name))
+                : held;
     }
 
     /** The oldest first. */

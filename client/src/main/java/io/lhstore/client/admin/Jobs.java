@@ -41,7 +41,7 @@ final class Jobs {
     List<ClusterJob> order(JobOrder.Builder order) {
         AdminRequest.Builder request = AdminRequest.newBuilder().setJob(order);
         // The others name the round of the job that they are meant for.
-        return order.hasSubmit() || order.hasDropRule()
+        return order.hasSubmit()
                 ? cluster.order(request).response().getJobsList()
                 : Driver.join(cluster.ask(null, Request.newBuilder().setAdmin(request)))
                         .getJobsList();

@@ -112,7 +112,10 @@ public record Sweep(long id, String task, State state, long timestamp, int perce
         }
 
         private static String quoted(ByteString word) {
-            if (word.isValidUtf8() && word.toStringUtf8().matches("[^\\p{C}$`\"\\\\!]*")) {
+            if (!word.isValidUtf8() || word.toStringUtf8().indexOf('\0') >= 0) {
+                // No argument can carry these, and a shell would cut them short. It refuses this text instead.
+                return "(bytes " + HexFormat.of().formatHex(word.toByteArray()) + ", which only Java can give)";
+            } else if (word.toStringUtf8().matches("[^\\p{C}$`\"\\\\!]*")) {
                 return '"' + word.toStringUtf8() + '"';
             }
             return "$'" + HexFormat.of().withPrefix("\\x").formatHex(word.toByteArray()) + "'";

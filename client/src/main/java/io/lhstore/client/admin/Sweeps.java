@@ -1,9 +1,11 @@
 package io.lhstore.client.admin;
 
 import io.lhstore.client.RefusedException;
+import io.lhstore.client.engine.Orders;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.SweepPlans;
+import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.ObserverDefinition;
@@ -167,10 +169,13 @@ public final class Sweeps {
 
     /** Returns when the rule can delete nothing more, or false at once if there is none of that name. */
     public boolean dropExpiryRule(String name) {
-        List<ClusterJob> rules =
-                running(all(), task -> SweepPlans.isRule(task) && task.getName().equals(name));
+        List<ClusterJob> listed = all();
         // Even if there is none: a rule whose outcome is unknown may still be on its way.
-        jobs.order(JobOrder.newBuilder().setDropRule(name));
+        Orders.Answer answer = cluster.order(
+                AdminRequest.newBuilder().setJob(JobOrder.newBuilder().setDropRule(name)));
+        List<ClusterJob> rules = running(
+                answer.stamped() ? answer.before().getJobsList() : listed,
+                task -> SweepPlans.isRule(task) && task.getName().equals(name));
         rules.forEach(this::stop);
         return !rules.isEmpty();
     }

@@ -21,6 +21,7 @@ import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.Enlist;
 import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Table;
@@ -86,23 +87,23 @@ public final class ClusterObservers implements Observers {
 
     private void define(ObserverDefinition wanted) {
         AdminRequest order = AdminRequest.newBuilder().setDefineObserver(wanted).build();
-        BooleanSupplier known = () -> {
-            List<BucketBacklog> survey = survey();
-            return parts(survey, wanted.getName())
-                            .filter(part -> part.getDefinition().equals(wanted) && !part.getSearching())
-                            .count()
-                    == survey.size();
-        };
+        Predicate<List<BucketBacklog>> known = survey -> parts(survey, wanted.getName())
+                        .filter(part -> part.getDefinition().equals(wanted) && !part.getSearching())
+                        .count()
+                == survey.size();
         String complaint = "not every bucket has learned of the observer " + wanted.getName();
         try {
             // Even if it is defined: a drop whose outcome is unknown may still be on its way.
             change(order, defined -> defined.contains(wanted), known, complaint);
         } catch (RefusedException e) {
             // To repeat a definition takes no admin certificate.
-            if (!confirmed().orElseGet(this::ofFirstBucket).contains(wanted)) {
+            Optional<ObserverSet> defined = confirmed();
+            if (!defined.map(ObserverSet::getObserversList)
+                    .orElseGet(this::ofFirstBucket)
+                    .contains(wanted)) {
                 throw e;
             }
-            await(driver.timeoutMillis(), complaint, known);
+            await(driver.timeoutMillis(), complaint, () -> allFollow(defined, known));
         }
     }
 
@@ -112,7 +113,7 @@ public final class ClusterObservers implements Observers {
                 AdminRequest.newBuilder().setDropObserver(checked(name)).build(),
                 defined -> defined.stream()
                         .noneMatch(observer -> observer.getName().equals(name)),
-                () -> parts(survey(), name).findAny().isEmpty(),
+                survey -> parts(survey, name).findAny().isEmpty(),
                 "not every bucket has dropped the observer " + name);
     }
 
@@ -120,18 +121,29 @@ public final class ClusterObservers implements Observers {
     private void change(
             AdminRequest order,
             Predicate<List<ObserverDefinition>> stands,
-            BooleanSupplier followed,
+            Predicate<List<BucketBacklog>> followed,
             String complaint) {
         boolean durable = give(order);
+        Optional<ObserverSet> ordered = confirmed();
         await(driver.timeoutMillis(), complaint, () -> {
-            if (followed.getAsBoolean()) {
+            if (allFollow(ordered, followed)) {
                 return true;
             } else if (!durable) {
                 give(order);
                 return false;
             }
-            return confirmed().filter(stands.negate()).isPresent();
+            return confirmed()
+                    .map(ObserverSet::getObserversList)
+                    .filter(stands.negate())
+                    .isPresent();
         });
+    }
+
+    /** A bucket with older definitions may look right, and still have the opposite order before it. */
+    private boolean allFollow(Optional<ObserverSet> ordered, Predicate<List<BucketBacklog>> followed) {
+        long version = ordered.map(ObserverSet::getVersion).orElse(0L);
+        List<BucketBacklog> survey = survey();
+        return survey.stream().allMatch(bucket -> bucket.getVersion() >= version) && followed.test(survey);
     }
 
     private boolean give(AdminRequest order) {
@@ -140,11 +152,9 @@ public final class ClusterObservers implements Observers {
     }
 
     /** Empty until the cluster has feature level 4. */
-    private Optional<List<ObserverDefinition>> confirmed() {
+    private Optional<ObserverSet> confirmed() {
         Table table = driver.await(engine -> new Orders(engine, driver.timeoutMillis()).header());
-        return table.getVersion() == 0
-                ? Optional.empty()
-                : Optional.of(table.getObservers().getObserversList());
+        return table.getVersion() == 0 ? Optional.empty() : Optional.of(table.getObservers());
     }
 
     private List<ObserverDefinition> ofFirstBucket() {

@@ -14,8 +14,13 @@ import java.util.random.RandomGenerator;
 
 /** Gives the control group orders that take effect at most once, never after a later one about the same thing, and never once their time is up. */
 public final class Orders {
-    /** An order has no stamp until the cluster has feature level 4. Its OK may then come before it is durable. */
-    public record Answer(Response response, boolean stamped) {}
+    /** Between the {@linkplain #header header} {@code before} and this order, no other was about that thing. */
+    public record Answer(Response response, Table before) {
+        /** An order has no stamp until the cluster has feature level 4. Its OK may then come before it is durable. */
+        public boolean stamped() {
+            return before.getVersion() != 0;
+        }
+    }
 
     private final Engine engine;
     private final long deadline;
@@ -63,7 +68,7 @@ public final class Orders {
             }
             return engine.call(Request.newBuilder().setAdmin(sent), deadline)
                     .thenCompose(response -> switch (response.getCode()) {
-                        case OK -> CompletableFuture.completedFuture(new Answer(response, sent.hasStamp()));
+                        case OK -> CompletableFuture.completedFuture(new Answer(response, table));
                         case CONFLICT -> give(order, id);
                         case TOO_OLD -> throw new UnavailableException(response.getDetail());
                         default -> throw Engine.failure(response);

@@ -21,4 +21,14 @@ class SweepTextTest {
         assertThat(new String(shell.getInputStream().readAllBytes(), UTF_8).lines())
                 .containsExactly("expire", "set", "a$b", "--after", "1d", "--column-prefix", prefix);
     }
+
+    @ParameterizedTest
+    @ValueSource(bytes = {0, -1})
+    void aShellRunsNothingOfACommandWhosePrefixIsNoArgument(byte last) throws IOException, InterruptedException {
+        Sweep.Task task = Sweep.Task.delete().rowPrefix(new byte[] {'a', last});
+        Process shell = new ProcessBuilder("bash", "-c", "echo " + task).start();
+
+        assertThat(shell.getInputStream()).isEmpty();
+        assertThat(shell.waitFor()).isNotZero();
+    }
 }

@@ -45,6 +45,7 @@ final class BacklogReport {
         boolean unsure = !searching.isEmpty() || bucket.availability().isClosed() || shelf.isEstimated();
         BucketBacklog.Builder backlog = BucketBacklog.newBuilder()
                 .setLastPosition(bucket.range().last())
+                .setVersion(pending.observers().getVersion())
                 .setEstimated(shelf.isEstimated() && !bucket.availability().isClosed())
                 .setLocks(locks.size() + (unsure ? 1 : 0));
         List<ObserverDefinition> definitions = pending.observers().getObserversList();
