@@ -7,7 +7,7 @@
 **Cause.** After a few small pages, `Pager` asked for 256 at once, for each part. Each could have 2 MiB.
 
 **Fix.** That shortcut is gone. A scan reads 16 pages ahead, and a part of a backup 4.
-With `--skip-unavailable` it stays 16: with 4, skipping a bucket took four times as many timeouts.
+[Later](skipping-backup-exhausts-heap.md), a part read only one.
 
 **Test.** `PagerTest`: without the fix it held more than 16 pages.
 

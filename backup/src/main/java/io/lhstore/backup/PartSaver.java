@@ -25,8 +25,8 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Copies one hash range, or its changes, to a file. Values pass as they are stored, without being unpacked. */
 final class PartSaver {
-    /** A page may have 2 MiB, and a node saves several parts at once. */
-    private static final int PAGES_AHEAD = 4;
+    /** A page may have 9 MiB, and a node saves several parts at once. */
+    private static final int PAGES_AHEAD = 1;
 
     private final Store store;
     private final Archive archive;
@@ -69,13 +69,14 @@ final class PartSaver {
     }
 
     private void write() throws IOException {
-        Gaps gaps = new Gaps();
+        Gaps fresh = new Gaps();
+        PartGaps gaps = new PartGaps(new Range(save.getFirst(), save.getLast()));
         Scan scan = Scan.all().positions(save.getFirst(), save.getLast());
         long since = save.getLabel().getSince();
         Copying copying = store.admin().copying();
         Pager pages = since != 0
                 ? copying.changes(since, save.getTimestamp(), scan, false)
-                : copying.pages(save.getTimestamp(), skipUnavailable ? scan.skipUnavailable(gaps) : scan);
+                : copying.pages(save.getTimestamp(), skipUnavailable ? scan.skipUnavailable(fresh) : scan);
         MessageDigest digest = Contents.digest("SHA-256");
         // A director that wakes from a pause gives its order again, and the file of the first run may be listed by now.
         String name = save.hasLabel()
@@ -83,9 +84,8 @@ final class PartSaver {
                 : save.getFile();
         archive.write(name, out -> {
             PartFile file = new PartFile(new DigestOutputStream(out, digest), save.hasLabel() ? save.getLabel() : null);
-            // Each page of a bucket that is skipped waits out the timeout, so more of those must wait together.
-            for (List<Response.Entry> entries;
-                    (entries = skipUnavailable ? pages.next() : pages.next(PAGES_AHEAD)) != null; ) {
+            for (List<Response.Entry> entries; (entries = pages.next(PAGES_AHEAD)) != null; ) {
+                fresh.take().forEach(gaps::add);
                 long bytes = 0;
                 for (Response.Entry entry : entries) {
                     file.write(

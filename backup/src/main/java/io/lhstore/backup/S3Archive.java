@@ -1,13 +1,11 @@
 package io.lhstore.backup;
 
-import java.io.ByteArrayInputStream;
+import java.util.function.LongToIntFunction;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Set;
@@ -31,8 +29,14 @@ final class S3Archive implements Archive {
     private final String url;
     private final String bucket;
     private final String prefix;
+    private final LongToIntFunction pieceBytes;
 
     S3Archive(String url, S3Connection connection) {
+        this(url, connection, S3Archive::pieceBytes);
+    }
+
+    S3Archive(String url, S3Connection connection, LongToIntFunction pieceBytes) {
+        this.pieceBytes = pieceBytes;
         this.connection = connection;
         this.url = url;
         String[] parts = (url + "/").substring("s3://".length()).split("/+", 2);
@@ -40,7 +44,7 @@ final class S3Archive implements Archive {
         prefix = parts[1].replaceFirst("/+$", "/");
     }
 
-    /** A file may have 10,000 pieces, and a piece is kept in memory, so they grow with the file. */
+    /** A file may have 10,000 pieces, so they grow with the file. */
     static int pieceBytes(long sentBytes) {
         return Math.clamp(sentBytes / 1500, LEAST_PIECE_BYTES, 1 << 30);
     }
@@ -66,7 +70,7 @@ final class S3Archive implements Archive {
     @Override
     public void write(String name, Durable.Content content) throws IOException {
         Upload upload = new Upload(prefix + name);
-        try {
+        try (Piece _ = upload.piece) {
             content.writeTo(upload);
             upload.complete();
         } catch (IOException | RuntimeException e) {
@@ -84,7 +88,7 @@ final class S3Archive implements Archive {
                         put -> put.bucket(bucket)
                                 .key(prefix + name)
                                 .ifNoneMatch("*")
-                                .contentMD5(md5(content, content.length)),
+                                .contentMD5(md5(Contents.digest("MD5").digest(content))),
                         RequestBody.fromBytes(content));
                 return true;
             } catch (S3Exception e) {
@@ -101,10 +105,8 @@ final class S3Archive implements Archive {
     }
 
     /** A bucket with Object Lock takes no upload without it. */
-    private static String md5(byte[] bytes, int size) {
-        MessageDigest digest = Contents.digest("MD5");
-        digest.update(bytes, 0, size);
-        return Base64.getEncoder().encodeToString(digest.digest());
+    private static String md5(byte[] digest) {
+        return Base64.getEncoder().encodeToString(digest);
     }
 
     @Override
@@ -168,8 +170,7 @@ final class S3Archive implements Archive {
     private final class Upload extends OutputStream {
         private final String key;
         private final List<CompletedPart> pieces = new ArrayList<>();
-        private byte[] buffer = new byte[0];
-        private int size;
+        private final Piece piece = new Piece(LEAST_PIECE_BYTES);
         private long sent;
         private @Nullable String id;
 
@@ -185,22 +186,19 @@ final class S3Archive implements Archive {
         @Override
         public void write(byte[] bytes, int offset, int length) throws IOException {
             for (int done = 0; done < length; ) {
-                if (size == pieceBytes(sent)) {
+                if (piece.size() == pieceBytes.applyAsInt(sent)) {
                     sendPiece();
                 }
-                int count = Math.min(length - done, pieceBytes(sent) - size);
-                if (size + count > buffer.length) {
-                    buffer = Arrays.copyOf(buffer, (int) Math.min(pieceBytes(sent), 4L * (size + count)));
-                }
-                System.arraycopy(bytes, offset + done, buffer, size, count);
-                size += count;
+                int count = Math.min(length - done, pieceBytes.applyAsInt(sent) - piece.size());
+                piece.add(bytes, offset + done, count);
                 done += count;
             }
         }
 
         void complete() throws IOException {
             if (id == null) {
-                ask(s3 -> s3.putObject(put -> put.bucket(bucket).key(key).contentMD5(md5(buffer, size)), body()));
+                String md5 = md5(piece.finish());
+                ask(s3 -> s3.putObject(put -> put.bucket(bucket).key(key).contentMD5(md5), body()));
                 return;
             }
             sendPiece();
@@ -243,13 +241,14 @@ final class S3Archive implements Archive {
                         .uploadId();
             }
             int number = pieces.size() + 1;
-            int longer = Math.max(1, size / LEAST_PIECE_BYTES);
+            int longer = Math.max(1, piece.size() / LEAST_PIECE_BYTES);
+            String md5 = md5(piece.finish());
             String tag = ask(s3 -> s3.uploadPart(
                             piece -> piece.bucket(bucket)
                                     .key(key)
                                     .uploadId(id)
                                     .partNumber(number)
-                                    .contentMD5(md5(buffer, size))
+                                    .contentMD5(md5)
                                     .overrideConfiguration(options -> options.apiCallAttemptTimeout(
                                                     connection.timeout().multipliedBy(longer))
                                             .apiCallTimeout(
@@ -257,13 +256,12 @@ final class S3Archive implements Archive {
                             body()))
                     .eTag();
             pieces.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
-            sent += size;
-            size = 0;
+            sent += piece.size();
+            piece.clear();
         }
 
         private RequestBody body() {
-            return RequestBody.fromContentProvider(
-                    () -> new ByteArrayInputStream(buffer, 0, size), size, "application/octet-stream");
+            return RequestBody.fromContentProvider(piece::read, piece.size(), "application/octet-stream");
         }
     }
 }

@@ -3,6 +3,8 @@ package io.lhstore.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.management.ManagementFactory;
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -105,10 +107,31 @@ class ArchiveTest {
         assertThat(sent).isGreaterThan(2L << 40);
     }
 
+    @Test
+    void aLargePieceTakesNoMoreMemoryThanASmallOneAndCanBeSentAgain() throws IOException {
+        Archive archive = new S3Archive("s3://b/monday", connection(Map.of()), _ -> 40 << 20);
+        byte[] content = new byte[60 << 20];
+        new Random(1).nextBytes(content);
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        archive.write("large", out -> {
+            long before = threads.getCurrentThreadAllocatedBytes();
+            out.write(content, 0, 40 << 20);
+            assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(16 << 20);
+            out.write(content, 40 << 20, 20 << 20);
+            server.slowDowns.set(1);
+        });
+        assertThat(server.slowDowns).hasValueLessThan(0);
+        assertThat(Arrays.mismatch(archive.readAll("large"), content)).isEqualTo(-1);
+    }
+
     private Archive s3(Map<String, String> more) {
+        return new S3Archive("s3://b/monday", connection(more));
+    }
+
+    private S3Connection connection(Map<String, String> more) {
         Map<String, String> environment = new HashMap<>(Map.of(
                 "AWS_ENDPOINT_URL", server.endpoint(), "AWS_ACCESS_KEY_ID", server.key, "AWS_SECRET_ACCESS_KEY", "s"));
         environment.putAll(more);
-        return new S3Archive("s3://b/monday", new S3Connection(environment));
+        return new S3Connection(environment);
     }
 }

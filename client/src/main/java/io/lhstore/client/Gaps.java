@@ -12,6 +12,13 @@ public final class Gaps {
         added.add(gap);
     }
 
+    /** As {@link #list}, and forgets them, so that a long scan need not keep them all. */
+    public synchronized List<Gap> take() {
+        List<Gap> gaps = list();
+        added.clear();
+        return gaps;
+    }
+
     /** The ranges in order, with neighbours joined, and then the single keys. */
     public synchronized List<Gap> list() {
         List<Gap> gaps = new ArrayList<>();

@@ -219,6 +219,11 @@ public final class Layout {
         return group > 0 ? replicas(Lh.parent(group)) : List.of();
     }
 
+    /** How many buckets have a replica on that node. */
+    public int bucketsOn(int node) {
+        return placements.bucketsOn(node);
+    }
+
     /** The bucket that owns the hash, counting finished splits beyond the advertised image. */
     public int owner(long hash) {
         int deeper = Lh.h(Lh.level(buckets()) + 1, hash);

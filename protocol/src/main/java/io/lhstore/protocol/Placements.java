@@ -41,6 +41,9 @@ final class Placements {
     /** The few entries that do not fit the arrays: the system groups, and buckets that are moving or splitting. */
     private final Map<Integer, Placement> unpacked = new HashMap<>();
 
+    /** By node, the buckets that have a replica there. */
+    private int[] bucketCounts = new int[0];
+
     private int slots;
 
     Placements(int replicas) {
@@ -73,6 +76,10 @@ final class Placements {
         if (version < page.versions[at]) {
             return;
         }
+        if (Groups.isBucket(placement.getGroup())) {
+            count(page.versions[at] == 0 ? List.of() : replicas(placement.getGroup()), -1);
+            count(placement.getReplicasList(), 1);
+        }
         page.versions[at] = version;
         if (placement.getSplit() || placement.getTargetCount() > 0 || placement.getReplicasCount() != width) {
             unpacked.put(placement.getGroup(), placement);
@@ -85,6 +92,19 @@ final class Placements {
         for (int i = 0; i < width; i++) {
             page.replicas[at * width + i] = placement.getReplicas(i);
         }
+    }
+
+    private void count(List<Integer> nodes, int change) {
+        for (int node : nodes) {
+            if (bucketCounts.length <= node) {
+                bucketCounts = Arrays.copyOf(bucketCounts, node * 3 / 2 + 1);
+            }
+            bucketCounts[node] += change;
+        }
+    }
+
+    int bucketsOn(int node) {
+        return node < bucketCounts.length ? bucketCounts[node] : 0;
     }
 
     /** The group must have an entry. */

@@ -3,12 +3,17 @@ package io.lhstore.simulator;
 import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.simulator.world.Host;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -33,5 +38,55 @@ class LongReadsTest extends Script {
         assertThat(reads.stream().filter(CompletableFuture::isDone))
                 .allMatch(read -> read.join().getCode() == Code.OVERLOADED);
         assertThat(await(ask(leader, getAt("short/", snapshot))).getCode()).isEqualTo(Code.OK);
+    }
+
+    @Test
+    void soAreWaitingRollbacks() {
+        settings = settings.with(Setting.BACKLOG_BYTES, 100_000);
+        start(3, 1);
+        Host leader = leader(0);
+        long start = timestamp();
+        Runnable repair = isolate(leader.port());
+
+        List<CompletableFuture<Response>> rollbacks = IntStream.range(0, 40)
+                .mapToObj(i -> ask(leader, rollback("k".repeat(8000) + i + "/", start)))
+                .toList();
+        world.run(50 * MILLI);
+        repair.run();
+
+        assertThat(rollbacks.stream().filter(rollback -> !rollback.isDone())).hasSizeBetween(25, 28);
+    }
+
+    @Test
+    void aPageEndsWhenItsGapsFillIt() {
+        settings = settings.with(Setting.BATCH_BYTES, 20_000).with(Setting.LOCK_EXPIRY_MILLIS, 30_000);
+        start(3, 1);
+        List<String> written = IntStream.range(0, 20).mapToObj(i -> "w" + i + "/").toList();
+        written.forEach(key -> put(key, "value"));
+        List<String> locked = IntStream.range(0, 20)
+                .mapToObj(i -> "k".repeat(8000) + i + "/")
+                .toList();
+        long start = timestamp();
+        locked.forEach(key -> send(prewrite(key, start, locked.getFirst(), "value")));
+        seconds(11);
+
+        List<ByteString> entries = new ArrayList<>();
+        List<ByteString> gaps = new ArrayList<>();
+        Request.Builder scan = Request.newBuilder().setKey(Keys.startOf(0)).setTimestamp(timestamp());
+        scan.getScanBuilder().getFilterBuilder().setSkipUndecided(true);
+        while (!scan.getKey().isEmpty()) {
+            Response page = send(scan);
+            assertThat(page.getSerializedSize()).isLessThan(40_000);
+            page.getEntriesList().forEach(entry -> entries.add(entry.getKey()));
+            page.getGapsList().forEach(gap -> gaps.add(gap.getKey()));
+            scan.setKey(page.getResume());
+        }
+
+        assertThat(entries).isEqualTo(inOrder(written));
+        assertThat(gaps).isEqualTo(inOrder(locked));
+    }
+
+    private static List<ByteString> inOrder(List<String> keys) {
+        return keys.stream().map(Recorded::encode).sorted(Keys.ORDER).toList();
     }
 }

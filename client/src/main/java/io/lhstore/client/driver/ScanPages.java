@@ -41,6 +41,9 @@ public final class ScanPages implements Pager.Pages {
     /** The positions of one stretch differ only in these bits. */
     private final long stretchMask;
 
+    /** The bucket that was last skipped. Each of its other stretches would wait out the timeout again. */
+    private volatile @Nullable Range skipped;
+
     ScanPages(Driver driver, long timestamp, Scan scan) {
         this(driver, timestamp, scan, null, Byte.SIZE);
     }
@@ -97,6 +100,11 @@ public final class ScanPages implements Pager.Pages {
 
     @Override
     public CompletableFuture<Page> fetch(ByteString prefix, ByteString from, int limit) {
+        Gaps gaps = scan.gaps();
+        Range lost = skipped;
+        if (gaps != null && lost != null && lost.contains(Keys.position(from))) {
+            return CompletableFuture.completedFuture(skip(from, lost, gaps));
+        }
         Request.Builder request = Request.newBuilder().setKey(from).setTimestamp(timestamp);
         ScanFilter filter = scan.filter().toBuilder().setLast(lastOf(from)).build();
         (changes == null
@@ -105,7 +113,6 @@ public final class ScanPages implements Pager.Pages {
                 .setLimit(limit)
                 .setFilter(filter);
         CompletableFuture<Page> page = ask(request).thenApply(response -> page(response, filter));
-        Gaps gaps = scan.gaps();
         return gaps == null
                 ? page
                 : page.exceptionallyCompose(failure -> Engine.cause(failure) instanceof UnavailableException
@@ -133,14 +140,17 @@ public final class ScanPages implements Pager.Pages {
                     Layout layout = new Layout();
                     layout.apply(response.getTable());
                     Placement bucket = Objects.requireNonNull(layout.placement(layout.owner(Keys.hash(from))));
-                    long first = Keys.position(from);
-                    long end = lastOf(from);
-                    long bucketEnd =
-                            Range.of(bucket.getGroup(), bucket.getLevel()).last();
-                    long last = Long.compareUnsigned(bucketEnd, end) < 0 ? bucketEnd : end;
-                    gaps.add(new Gap(first, last, null));
-                    return new Page(List.of(), last == end ? ByteString.EMPTY : Keys.startOf(last + 1));
+                    Range lost = Range.of(bucket.getGroup(), bucket.getLevel());
+                    skipped = lost;
+                    return skip(from, lost, gaps);
                 });
+    }
+
+    private Page skip(ByteString from, Range bucket, Gaps gaps) {
+        long end = lastOf(from);
+        long last = Long.compareUnsigned(bucket.last(), end) < 0 ? bucket.last() : end;
+        gaps.add(new Gap(Keys.position(from), last, null));
+        return new Page(List.of(), last == end ? ByteString.EMPTY : Keys.startOf(last + 1));
     }
 
     private CompletableFuture<Response> ask(Request.Builder request) {

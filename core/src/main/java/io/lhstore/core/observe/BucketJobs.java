@@ -90,7 +90,7 @@ public final class BucketJobs implements Pending.Watcher {
 
     /** The limit is in the log, so that all replicas shelve the same. It follows the node's memory only roughly. */
     private void followLimit() {
-        long limit = dispatcher.bytesPerBucket();
+        long limit = dispatcher.bytesPerBucket(bucket.number());
         if (4 * limit < 3 * proposedLimit || limit > 2 * proposedLimit) {
             proposedLimit = limit;
             order(ShelfOrder.newBuilder().setLimit(limit), () -> {});
@@ -296,7 +296,7 @@ public final class BucketJobs implements Pending.Watcher {
         boolean shelves = pending.shelf().isInUse();
         long share = shelves
                 ? pending.share()
-                : dispatcher.bytesPerBucket() / Math.max(1, pending.observers().getObserversCount());
+                : dispatcher.bytesPerBucket(bucket.number()) / Math.max(1, pending.observers().getObserversCount());
         boolean working = !shelves || (dispatcher.hasWorkers(queue.observer) && !dispatcher.isOverBudget());
         long excess = pending.bytes(queue.observer) - share;
         Stream<Job> resting = queue.failing.stream().filter(job -> job.resting);
@@ -315,7 +315,7 @@ public final class BucketJobs implements Pending.Watcher {
     private void spill(Stream<Job> candidates, long excess) {
         Iterator<Job> idle =
                 candidates.filter(job -> !job.notification.isPage()).iterator();
-        long pageBytes = dispatcher.bytesPerBucket() / PAGES_PER_LIMIT;
+        long pageBytes = dispatcher.bytesPerBucket(bucket.number()) / PAGES_PER_LIMIT;
         while (excess > 0 && idle.hasNext()) {
             List<ByteString> page = new ArrayList<>();
             long bytes = 0;

@@ -6,7 +6,6 @@ import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Operation;
-import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.ObserverLoad;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -56,10 +55,8 @@ public final class Dispatcher {
     private final Map<String, Market> markets = new TreeMap<>();
     private final Map<Long, Job> tickets = new LinkedHashMap<>();
     private final long memoryBytes;
-    private final long mostPerBucket;
+    private final MemoryShares shares;
     private final int batchBytes;
-    private long storageNodes = 1;
-    private long membersVersion;
     private boolean overBudget;
     private long lastTicket;
     private List<ObserverLoad> loads = List.of();
@@ -70,7 +67,7 @@ public final class Dispatcher {
         review = context.every(Setting.HEARTBEAT_MILLIS);
         memoryBytes = context.settings.get(Setting.NOTIFICATION_BYTES);
         batchBytes = context.settings.getInt(Setting.BATCH_BYTES);
-        mostPerBucket = Math.min(4L * batchBytes, Limits.VALUE_BYTES / 2);
+        shares = new MemoryShares(context.layout, context.settings);
     }
 
     public void serve(long connection, Request request) {
@@ -164,19 +161,8 @@ public final class Dispatcher {
         job.resting = false;
     }
 
-    /**
-     * Followers hold as much as leaders do, and a node may lead fewer buckets than its share. The upper bound keeps a
-     * bucket's state quick to save, send and list.
-     */
-    long bytesPerBucket() {
-        if (membersVersion != context.layout.version()) {
-            membersVersion = context.layout.version();
-            storageNodes = context.layout.members().stream()
-                    .filter(member -> member.getRole() == Member.Role.ANY && member.getState() != Member.State.REMOVED)
-                    .count();
-        }
-        long led = Math.max(buckets.size(), Math.ceilDiv(context.layout.buckets(), Math.max(1, storageNodes)));
-        return Math.clamp(memoryBytes / Math.max(1, led * replicas()), 1, mostPerBucket);
+    long bytesPerBucket(int bucket) {
+        return shares.bytesFor(bucket, buckets.size());
     }
 
     /** What a bucket may bring back beyond an observer's share, for workers that have nothing to do. */

@@ -17,7 +17,7 @@ public final class Admission {
     private static final long IDLE_BACKLOG_BYTES = 64 << 10;
 
     /** The limit on requests allows for this much of each. */
-    private static final int SHORT_READ_BYTES = 512;
+    private static final int SHORT_REQUEST_BYTES = 512;
 
     private final Context context;
     private final long requestLimit;
@@ -27,8 +27,9 @@ public final class Admission {
     private final StartDelay startDelay;
     private long tickedAt;
     private long requests;
-    private long prewriteBytes;
-    private long longReadBytes;
+
+    /** By the stage's ordinal, so that no kind of work takes the room of another. */
+    private final long[] bytesByStage = new long[Operation.Stage.values().length];
 
     public Admission(Context context) {
         this.context = context;
@@ -73,16 +74,16 @@ public final class Admission {
     boolean enter(Call call) {
         Request request = call.request();
         Operation.Stage stage = Operation.of(request).stage();
-        int excess = excessOf(request);
+        int bytes = bytesOf(request);
+        long before = bytesByStage[stage.ordinal()];
         boolean backlogged = stage == Operation.Stage.LOCK
-                ? prewriteBytes + context.backlogBytes() > backlogLimit
-                : excess > 0 && longReadBytes > backlogLimit;
-        longReadBytes += excess;
+                ? before + context.backlogBytes() > backlogLimit
+                : bytes > 0 && before > backlogLimit * (stage == Operation.Stage.FINISH ? 2 : 1);
+        bytesByStage[stage.ordinal()] += bytes;
         if (stage == Operation.Stage.READ || stage == Operation.Stage.LOCK) {
             startDelay.countRequest();
         }
         requests++;
-        prewriteBytes += bytesOf(request);
         // Calls that wait for a lost group can fill any limit, and only a recovery ends that.
         boolean recovers = request.getAdmin().hasRecover() || request.getAdmin().hasRecoveryReport();
         if (backlogged || (Math.max(requests, context.rows.unfinishedReads()) > limitFor(stage) && !recovers)) {
@@ -103,22 +104,19 @@ public final class Admission {
 
     void leave(Call call) {
         requests--;
-        prewriteBytes -= bytesOf(call.request());
-        longReadBytes -= excessOf(call.request());
-    }
-
-    private static int excessOf(Request request) {
-        return Operation.of(request).stage() == Operation.Stage.READ
-                ? Math.max(0, request.getSerializedSize() - SHORT_READ_BYTES)
-                : 0;
+        bytesByStage[Operation.of(call.request()).stage().ordinal()] -= bytesOf(call.request());
     }
 
     private static int bytesOf(Request request) {
-        Request.Prewrite prewrite = request.getPrewrite();
-        return request.hasPrewrite()
-                ? request.getKey().size()
-                        + prewrite.getPrimary().size()
-                        + prewrite.getValue().size()
+        Operation operation = Operation.of(request);
+        if (operation.stage() == Operation.Stage.LOCK) {
+            return request.getKey().size()
+                    + request.getPrewrite().getPrimary().size()
+                    + request.getPrewrite().getValue().size()
+                    + request.getLoad().getPage().size();
+        }
+        return operation.stage() == Operation.Stage.READ || operation.target() == Operation.Target.BUCKET
+                ? Math.max(0, request.getSerializedSize() - SHORT_REQUEST_BYTES)
                 : 0;
     }
 }

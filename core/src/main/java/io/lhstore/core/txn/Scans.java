@@ -2,6 +2,7 @@ package io.lhstore.core.txn;
 
 import static io.lhstore.protocol.ScanFilters.scanOf;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.io.RowChange.Version;
@@ -184,6 +185,7 @@ public final class Scans {
         long last = ScanFilters.last(filter, range.last());
         int limit = scan.getLimit() > 0 ? scan.getLimit() : DEFAULT_LIMIT;
         Request.Scan changes = request.getChanges();
+        ByteString end = firstBeyond(undecided, bytes);
         Rows.Page page = rows.changes(new Rows.Query(
                 changes.getSince(),
                 changes.getFilter().getWrittenBefore(),
@@ -194,10 +196,11 @@ public final class Scans {
                 limit,
                 bytes,
                 changes.getKeysOnly(),
-                key -> shows(scan, key) && !undecided.contains(key)));
+                key -> shows(scan, key) && !undecided.contains(key) && isBefore(key, end)));
         if (changes.getFilter().getUndo()) {
             page = Undoing.of(page, rows, changes.getSince(), bytes);
         }
+        ByteString resume = end != null && isBefore(end, page.resume()) ? end : page.resume();
         Response.Builder response = Response.newBuilder();
         for (Version version : page.versions()) {
             response.addEntries(Response.Entry.newBuilder()
@@ -207,7 +210,7 @@ public final class Scans {
                     .setCommit(request.hasChanges() ? version.commit() : 0));
         }
         for (ByteString key : undecided) {
-            if (page.resume() == null || Keys.ORDER.compare(key, page.resume()) < 0) {
+            if (isBefore(key, resume)) {
                 response.addGaps(KeyGap.newBuilder()
                         .setFirst(Keys.position(key))
                         .setLast(Keys.position(key))
@@ -218,12 +221,28 @@ public final class Scans {
             response.setDigest(ScanFilters.digest(response.getEntriesList(), range))
                     .clearEntries();
         }
-        if (page.resume() != null) {
-            return response.setResume(page.resume());
+        if (resume != null) {
+            return response.setResume(resume);
         }
         ByteString nextBucket = Keys.startOf(range.last() + 1);
         return range.last() != Range.ALL.last() && nextBucket.startsWith(scan.getPrefix())
                 ? response.setResume(nextBucket)
                 : response;
+    }
+
+    /** The first of the sorted keys for which a page has no room, or null. It is never the first of all. */
+    private static @Nullable ByteString firstBeyond(Set<ByteString> keys, int bytes) {
+        long size = 0;
+        for (ByteString key : keys) {
+            if (size > bytes) {
+                return key;
+            }
+            size += key.size();
+        }
+        return null;
+    }
+
+    private static boolean isBefore(ByteString key, @Nullable ByteString end) {
+        return end == null || Keys.ORDER.compare(key, end) < 0;
     }
 }
