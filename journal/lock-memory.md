@@ -28,7 +28,5 @@ Without it, [large transactions starved small ones](bugs/bulk-writers-starve-sma
 
 - A checkpoint is one RocksDB value with all locks, and is copied in native memory on its way there. With transactions of 64 MB, nodes of 512 MiB peaked at about 600 MiB
   resident, and at 599 to 753 MiB while they caught up. No heap ran out, but a container with a hard limit would end them. Checkpoints need to go in pieces.
-- `AnswerFlow` bounds the requests that wait for room for a large answer by their number, and not by their bytes.
 - A waiting client sends its refused prewrites again every 128 ms or so, which takes time from the transactions that may go on. On four busy cores,
   16 transactions of 100,000 keys at once nearly all timed out, where six at a time all committed.
-- Loads in progress, and the gaps in a page of a scan, are not counted.

@@ -61,11 +61,11 @@ class LongReadsTest extends Script {
     void aPageEndsWhenItsGapsFillIt() {
         settings = settings.with(Setting.BATCH_BYTES, 20_000).with(Setting.LOCK_EXPIRY_MILLIS, 30_000);
         start(3, 1);
-        List<String> written = IntStream.range(0, 20).mapToObj(i -> "w" + i + "/").toList();
+        List<String> written =
+                IntStream.range(0, 20).mapToObj(i -> "w" + i + "/").toList();
         written.forEach(key -> put(key, "value"));
-        List<String> locked = IntStream.range(0, 20)
-                .mapToObj(i -> "k".repeat(8000) + i + "/")
-                .toList();
+        List<String> locked =
+                IntStream.range(0, 20).mapToObj(i -> "k".repeat(8000) + i + "/").toList();
         long start = timestamp();
         locked.forEach(key -> send(prewrite(key, start, locked.getFirst(), "value")));
         seconds(11);

@@ -287,6 +287,7 @@ public final class Node {
             context.outbox.reply(
                     connection,
                     response.setId(request.getId()).build(),
+                    request,
                     () -> receiveFromClient(connection, request, foreign));
         }
     }

@@ -296,7 +296,8 @@ public final class BucketJobs implements Pending.Watcher {
         boolean shelves = pending.shelf().isInUse();
         long share = shelves
                 ? pending.share()
-                : dispatcher.bytesPerBucket(bucket.number()) / Math.max(1, pending.observers().getObserversCount());
+                : dispatcher.bytesPerBucket(bucket.number())
+                        / Math.max(1, pending.observers().getObserversCount());
         boolean working = !shelves || (dispatcher.hasWorkers(queue.observer) && !dispatcher.isOverBudget());
         long excess = pending.bytes(queue.observer) - share;
         Stream<Job> resting = queue.failing.stream().filter(job -> job.resting);

@@ -261,7 +261,8 @@ public final class Dispatcher {
 
     private void answer(Waiter waiter, Response.Builder response) {
         if (waiter.id != 0) {
-            context.outbox.reply(waiter.connection, response.setId(waiter.id).build(), () -> answer(waiter, response));
+            Response built = response.setId(waiter.id).build();
+            context.outbox.reply(waiter.connection, built, built, () -> answer(waiter, response));
         }
     }
 }

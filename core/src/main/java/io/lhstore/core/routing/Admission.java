@@ -7,6 +7,7 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response.Code;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 
 /**
  * Keeps the node's queues short by asking clients for a {@link StartDelay}. Where that is not enough to bound its memory,
@@ -28,8 +29,8 @@ public final class Admission {
     private long tickedAt;
     private long requests;
 
-    /** By the stage's ordinal, so that no kind of work takes the room of another. */
-    private final long[] bytesByStage = new long[Operation.Stage.values().length];
+    /** Apart, so that no kind of work takes the room of another. */
+    private final Object2LongOpenHashMap<Operation.Stage> bytesByStage = new Object2LongOpenHashMap<>();
 
     public Admission(Context context) {
         this.context = context;
@@ -75,11 +76,10 @@ public final class Admission {
         Request request = call.request();
         Operation.Stage stage = Operation.of(request).stage();
         int bytes = bytesOf(request);
-        long before = bytesByStage[stage.ordinal()];
+        long before = bytesByStage.addTo(stage, bytes);
         boolean backlogged = stage == Operation.Stage.LOCK
                 ? before + context.backlogBytes() > backlogLimit
                 : bytes > 0 && before > backlogLimit * (stage == Operation.Stage.FINISH ? 2 : 1);
-        bytesByStage[stage.ordinal()] += bytes;
         if (stage == Operation.Stage.READ || stage == Operation.Stage.LOCK) {
             startDelay.countRequest();
         }
@@ -104,7 +104,7 @@ public final class Admission {
 
     void leave(Call call) {
         requests--;
-        bytesByStage[Operation.of(call.request()).stage().ordinal()] -= bytesOf(call.request());
+        bytesByStage.addTo(Operation.of(call.request()).stage(), -bytesOf(call.request()));
     }
 
     private static int bytesOf(Request request) {

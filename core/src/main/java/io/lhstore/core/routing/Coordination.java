@@ -100,6 +100,7 @@ public final class Coordination {
         context.outbox.reply(
                 connection,
                 response,
+                again == null ? response : again,
                 again == null ? () -> reply(connection, response, null) : () -> serve(connection, again));
     }
 

@@ -61,7 +61,7 @@ public final class Router {
     public void fromClient(long connection, Request request) {
         accept(request, Source.CLIENT, response -> {
             if (request.getId() != 0) {
-                context.outbox.reply(connection, response.build(), () -> fromClient(connection, request));
+                context.outbox.reply(connection, response.build(), request, () -> fromClient(connection, request));
             }
         });
     }
@@ -73,7 +73,7 @@ public final class Router {
     public void fromPeer(int node, Request request) {
         accept(request, Source.PEER, response -> {
             if (request.getId() != 0) {
-                context.outbox.send(node, response.build(), () -> fromPeer(node, request));
+                context.outbox.send(node, response.build(), request, () -> fromPeer(node, request));
             }
         });
     }

@@ -1,5 +1,6 @@
 package io.lhstore.core.runtime;
 
+import com.google.protobuf.MessageLite;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.wire.Response;
@@ -14,7 +15,7 @@ import java.util.function.LongUnaryOperator;
 /**
  * Flow control by the answers' bytes. Nobody knows a value's size before it is read, so a large answer that finds no
  * room lets go of its bytes, and its request waits. Once there is room, that much is reserved and the request is served
- * again, as any request may be. So a waiting answer takes no memory, and a value is read twice at most.
+ * again, as any request may be. So only the request takes memory while it waits, and a value is read twice at most.
  */
 final class AnswerFlow {
     /** One destination is given another large answer while it has less than this on its way. */
@@ -26,11 +27,11 @@ final class AnswerFlow {
     enum Verdict {
         SEND,
         HELD,
-        /** Too many requests wait already. */
+        /** Too many requests wait already, or too long ones. */
         REFUSE
     }
 
-    private record Held(int bytes, Runnable serveAgain) {}
+    private record Held(int bytes, int keptBytes, Runnable serveAgain) {}
 
     /** The large answers for one destination that the network does not have yet, by the ids of their requests. */
     private static final class Line {
@@ -48,12 +49,14 @@ final class AnswerFlow {
     private final LongUnaryOperator queuedFor;
     private final LongSupplier room;
     private final long mostHeld;
+    private final long mostKeptBytes;
     /** Smaller answers always pass: under 4 KiB, by default. The limit on requests in progress bounds them. */
     private final long largeBytes;
 
     private final Long2ObjectLinkedOpenHashMap<Line> lines = new Long2ObjectLinkedOpenHashMap<>();
     private long promisedBytes;
     private int heldCount;
+    private long keptBytes;
 
     /**
      * @param queuedFor the bytes that the network holds for a destination
@@ -63,10 +66,12 @@ final class AnswerFlow {
         this.queuedFor = queuedFor;
         this.room = room;
         mostHeld = settings.get(Setting.REQUEST_LIMIT);
+        mostKeptBytes = settings.get(Setting.BACKLOG_BYTES);
         largeBytes = Math.max(BARE_ANSWER_BYTES, settings.get(Setting.BATCH_BYTES) / 256);
     }
 
-    Verdict offer(long destination, Response answer, Runnable serveAgain) {
+    /** @param kept the message that {@code serveAgain} keeps alive */
+    Verdict offer(long destination, Response answer, MessageLite kept, Runnable serveAgain) {
         Line line = lines.get(destination);
         boolean expected = line != null && endReservation(line, answer.getId());
         int bytes = answer.getSerializedSize();
@@ -83,11 +88,13 @@ final class AnswerFlow {
             promisedBytes += bytes;
             return Verdict.SEND;
         }
-        if (heldCount >= mostHeld) {
+        if (heldCount >= mostHeld || keptBytes > mostKeptBytes) {
             return Verdict.REFUSE;
         }
         // A request that was sent again keeps its one place.
-        heldCount += line.held.put(answer.getId(), new Held(bytes, serveAgain)) == null ? 1 : 0;
+        Held earlier = line.held.put(answer.getId(), new Held(bytes, kept.getSerializedSize(), serveAgain));
+        heldCount += earlier == null ? 1 : 0;
+        keptBytes += kept.getSerializedSize() - (earlier == null ? 0 : earlier.keptBytes);
         return Verdict.HELD;
     }
 
@@ -102,6 +109,7 @@ final class AnswerFlow {
                 long id = line.held.firstLongKey();
                 Held held = line.held.removeFirst();
                 heldCount--;
+                keptBytes -= held.keptBytes;
                 endReservation(line, id);
                 line.reserved.put(id, held.bytes);
                 line.reservedBytes += held.bytes;

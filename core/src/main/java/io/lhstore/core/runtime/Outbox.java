@@ -94,8 +94,8 @@ public final class Outbox {
     }
 
     /** Answers a request that a node forwarded, as {@link #reply} does a client's. */
-    public void send(int node, Response response, Runnable serveAgain) {
-        Response passed = pass(-node, response, serveAgain);
+    public void send(int node, Response response, MessageLite kept, Runnable serveAgain) {
+        Response passed = pass(-node, response, kept, serveAgain);
         if (passed != null) {
             forNode(node, passed).addResponses(passed);
         }
@@ -107,9 +107,13 @@ public final class Outbox {
         bytesByAddress.merge(address, (long) message.getSerializedSize(), Long::sum);
     }
 
-    /** A large answer that has no room is held back: {@code serveAgain} runs later, and must lead to this call again. */
-    public void reply(long connection, Response answer, Runnable serveAgain) {
-        Response response = pass(connection, answer, serveAgain);
+    /**
+     * A large answer that has no room is held back: {@code serveAgain} runs later, and must lead to this call again.
+     *
+     * @param kept the message that {@code serveAgain} keeps alive
+     */
+    public void reply(long connection, Response answer, MessageLite kept, Runnable serveAgain) {
+        Response response = pass(connection, answer, kept, serveAgain);
         if (response == null) {
             return;
         }
@@ -156,8 +160,8 @@ public final class Outbox {
     }
 
     /** What to send now, if anything. A destination is a client's connection, or minus a node's id. */
-    private @Nullable Response pass(long destination, Response answer, Runnable serveAgain) {
-        return switch (flow.offer(destination, answer, serveAgain)) {
+    private @Nullable Response pass(long destination, Response answer, MessageLite kept, Runnable serveAgain) {
+        return switch (flow.offer(destination, answer, kept, serveAgain)) {
             case SEND -> answer;
             case HELD -> {
                 counters.increment(Counter.ANSWERS_HELD);

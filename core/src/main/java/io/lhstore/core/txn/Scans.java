@@ -2,7 +2,6 @@ package io.lhstore.core.txn;
 
 import static io.lhstore.protocol.ScanFilters.scanOf;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.io.RowChange.Version;
@@ -28,6 +27,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one page of a listing, a scan or its changes. It waits until the rows alone show the snapshot, and so merges nothing. */
 public final class Scans {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.runtime.AnswerFlow.Verdict;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,12 +15,14 @@ import org.junit.jupiter.api.Test;
 
 class AnswerFlowTest {
     private static final ByteString VALUE = ByteString.copyFrom(new byte[500_000]);
+    private static final Request SHORT = Request.getDefaultInstance();
     private static final long ROOM = 8 << 20;
 
     private final long[] queued = new long[20];
     private final List<Response> sent = new ArrayList<>();
     private final AnswerFlow flow = new AnswerFlow(
             to -> queued[(int) to], () -> ROOM - total(), Settings.DEFAULTS.with(Setting.REQUEST_LIMIT, 1000));
+    private Request request = SHORT;
     private int reads;
 
     @Test
@@ -46,7 +49,7 @@ class AnswerFlowTest {
         }
         assertThat(queued[1]).isLessThan(AnswerFlow.WINDOW_BYTES + 2 * VALUE.size());
         assertThat(serve(2, 0)).isEqualTo(Verdict.SEND);
-        assertThat(flow.offer(1, Response.newBuilder().setId(200).build(), () -> {}))
+        assertThat(flow.offer(1, Response.newBuilder().setId(200).build(), SHORT, () -> {}))
                 .isEqualTo(Verdict.SEND);
     }
 
@@ -60,27 +63,43 @@ class AnswerFlowTest {
     }
 
     @Test
+    void waitingRequestsAreBoundedByTheirBytesUntilTheyAreServed() {
+        request = Request.newBuilder()
+                .setKey(ByteString.copyFrom(new byte[Settings.DEFAULTS.getInt(Setting.BACKLOG_BYTES) / 100]))
+                .build();
+        queued[1] = AnswerFlow.WINDOW_BYTES;
+        for (int i = 0; i < 199; i++) {
+            assertThat(serve(1, i / 2)).isEqualTo(Verdict.HELD);
+        }
+        assertThat(serve(1, 100)).isEqualTo(Verdict.REFUSE);
+
+        queued[1] = 0;
+        flow.resume();
+        assertThat(serve(1, 100)).isEqualTo(Verdict.HELD);
+    }
+
+    @Test
     void whatIsKnownOfACommitIsNeverReplacedByARefusal() {
         AnswerFlow full = new AnswerFlow(
                 _ -> AnswerFlow.WINDOW_BYTES,
                 () -> 0,
                 Settings.DEFAULTS.with(Setting.REQUEST_LIMIT, 100).with(Setting.BATCH_BYTES, 4096));
         for (int id = 0; id < 100; id++) {
-            full.offer(1, Response.newBuilder().setId(id).setValue(VALUE).build(), () -> {});
+            full.offer(1, Response.newBuilder().setId(id).setValue(VALUE).build(), SHORT, () -> {});
         }
         Response.Builder answer = Response.newBuilder().setId(Long.MAX_VALUE);
 
         assertThat(List.of(
                         answer.clone().setTimestamp(Long.MAX_VALUE),
                         answer.clone().setCode(Response.Code.UNDECIDED).setDetail("a long key".repeat(1000))))
-                .map(each -> full.offer(1, each.build(), () -> {}))
+                .map(each -> full.offer(1, each.build(), SHORT, () -> {}))
                 .containsOnly(Verdict.SEND);
     }
 
     private Verdict serve(int to, long id) {
         reads++;
         Response answer = Response.newBuilder().setId(id).setValue(VALUE).build();
-        Verdict verdict = flow.offer(to, answer, () -> serve(to, id));
+        Verdict verdict = flow.offer(to, answer, request, () -> serve(to, id));
         if (verdict == Verdict.SEND) {
             sent.add(answer);
             queued[to] += answer.getSerializedSize();
