@@ -15,10 +15,12 @@ The oracle left only single jumps of 3 s or more out of a version's age.
 ## Fix
 
 It now sums by how much its timestamps outrun the slower of its own clock and the middle one of those that it hears, and leaves that out too. The sum becomes a skip at a 64th of the retention time, which bounds their number.
+The 10 s for which a report keeps an open snapshot go by the same steady time.
 
 ## Test
 
 `NumbersAndClocksTest.aFastClockOnTheOraclesLeaderDoesNotShortenTheRetentionTime`, which was an expected failure. It now also requires the snapshot to expire.
+In `OpenSnapshotsTest.aSnapshotLastsThoughTheOraclesClockRunsFast`, a client that was cut off for 7 s lost its snapshot.
 
 ## Cost
 

@@ -27,6 +27,7 @@ final class Client implements Wires.Endpoint, Transport {
     final World world;
     final Loop loop;
     final Port port;
+    final SnapshotPromise promise;
 
     private final Cluster cluster;
     private final Sockets sockets;
@@ -41,6 +42,7 @@ final class Client implements Wires.Endpoint, Transport {
         this.history = history;
         this.name = name;
         this.world = cluster.world;
+        this.promise = new SnapshotPromise(world);
         Dice dice = world.newDice();
         this.engine = new Engine(new KnownCluster(cluster.addresses()), options, dice.nextLong(), this);
         this.loop = new Loop(world, dice, Latency.steady(20), this::flush);
@@ -55,7 +57,9 @@ final class Client implements Wires.Endpoint, Transport {
     }
 
     private Runnable timed(Runnable input) {
+        long due = world.now();
         return () -> {
+            promise.waited(due);
             engine.tick(world.now() / MILLI);
             input.run();
         };
@@ -83,6 +87,7 @@ final class Client implements Wires.Endpoint, Transport {
 
     @Override
     public void send(String address, Frame frame) {
+        promise.sent(frame);
         sockets.send(address, frame);
         if (seesRefusals && !cluster.host(address).isUp()) {
             world.after(MILLI, () -> submit(() -> engine.disconnected(address, "connection refused")));
@@ -104,6 +109,7 @@ final class Client implements Wires.Endpoint, Transport {
 
     @Override
     public void arrive(Port from, Frame frame) {
+        promise.received(frame);
         for (Response response : frame.getResponsesList()) {
             history.forwarded(name, response.getForwards());
         }

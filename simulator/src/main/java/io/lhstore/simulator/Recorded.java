@@ -1,11 +1,13 @@
 package io.lhstore.simulator;
 
+import static io.lhstore.simulator.world.World.MILLI;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.checker.Attempt;
 import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.Outcome;
+import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.engine.CommitStage;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Mishaps;
@@ -14,11 +16,14 @@ import io.lhstore.client.engine.Writes;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.world.FrameText;
+import io.lhstore.simulator.world.Violation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One snapshot or attempt, told to the history checker as it goes. Keys are written row/column; reads come first. */
@@ -29,6 +34,9 @@ final class Recorded {
     private final Writes writes = new Writes();
     private @Nullable CompletableFuture<Long> start;
 
+    /** When it was begun, unless it is at a given timestamp. */
+    private @Nullable Long askedAt;
+
     private Recorded(Client client, Txn txn, Attempt attempt) {
         this.client = client;
         this.txn = txn;
@@ -37,7 +45,23 @@ final class Recorded {
 
     static Recorded begin(Client client, boolean rerunnable) {
         Txn txn = rerunnable ? client.engine.beginRerunnable() : client.engine.begin();
-        return new Recorded(client, txn, client.history.begin(client.name()));
+        return new Recorded(client, txn, client.history.begin(client.name())).askedAt(client.world.now());
+    }
+
+    private Recorded askedAt(long time) {
+        askedAt = time;
+        return this;
+    }
+
+    private void judge(@Nullable Throwable failure) {
+        boolean tooOld = Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .anyMatch(SnapshotTooOldException.class::isInstance);
+        if (tooOld && askedAt != null && client.promise.holdsFor(askedAt)) {
+            String complaint = "%s of %s was too old after being open for %d ms: %s"
+                    .formatted(attempt, client.name(), (client.world.now() - askedAt) / MILLI, failure);
+            // Outside the future, which would swallow what is thrown.
+            client.world.after(0, () -> Violation.unless(false, () -> complaint));
+        }
     }
 
     static CompletableFuture<Recorded> at(Client client, long timestamp) {
@@ -59,6 +83,9 @@ final class Recorded {
         if (start == null) {
             start = txn.start().thenApply(timestamp -> {
                 attempt.started(timestamp);
+                if (askedAt != null) {
+                    client.promise.waited(askedAt);
+                }
                 return timestamp;
             });
         }
@@ -67,7 +94,7 @@ final class Recorded {
 
     /** The read comes first, as from a real caller, so that it can use the oracle's preview. */
     private <T> CompletableFuture<T> afterStart(CompletableFuture<T> read) {
-        return start().thenCompose(started -> read);
+        return start().thenCompose(started -> read).whenComplete((result, failure) -> judge(failure));
     }
 
     /** The keys that are present. */
@@ -167,6 +194,7 @@ final class Recorded {
     }
 
     private void failed(Throwable failure) {
+        judge(failure);
         if (Engine.cause(failure) instanceof CommitUnknownException) {
             noteHandOver();
             attempt.unknown();
@@ -204,7 +232,8 @@ final class Recorded {
         attempt.close();
         // The engine asks for the next start by itself, so the record must be open by then.
         Attempt next = client.history.begin(client.name());
-        return txn.rerun(failure).thenApply(again -> new Recorded(client, again, next));
+        long now = client.world.now();
+        return txn.rerun(failure).thenApply(again -> new Recorded(client, again, next).askedAt(now));
     }
 
     void close() {

@@ -7,6 +7,7 @@ import io.lhstore.checker.History;
 import io.lhstore.client.engine.CommitStage;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Options;
+import io.lhstore.simulator.Programs.Program;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Violation;
 import io.lhstore.simulator.world.World;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 /** The workers of one run, and the history of all that they saw. */
 final class Workload {
     private static final int LONGEST_BURST = 8;
+
+    /** Of the readers, so that about one run in four has a snapshot that outlasts a short retention time. */
+    private static final double LINGERING_SHARE = 0.004;
 
     private final Cluster cluster;
     private final World world;
@@ -37,6 +41,7 @@ final class Workload {
     private int names;
     private boolean stopped;
     private boolean lossy;
+    private boolean restoring;
 
     Workload(Cluster cluster, Scenario scenario) {
         this.cluster = cluster;
@@ -58,6 +63,8 @@ final class Workload {
 
     /** Begins a restore. Mostly the workers only read until that is under way, or it would find keys and be refused. */
     void restore() {
+        restoring = true;
+        workers.forEach(worker -> worker.client.promise.withdraw());
         long from = world.now() + (dice.chance(0.3) ? dice.scaled(MILLI, 2 * SECOND) : scenario.duration());
         mayWrite = () -> restorer.isUnderWay() || world.now() > from;
         restorer.start(scenario.rows(), scenario.observed());
@@ -86,6 +93,9 @@ final class Workload {
                 dice.oneOf(2, 100, 100),
                 dice.pick(List.of(Options.Path.values())));
         workers.add(new Worker(new Client(cluster, history, "client" + ++names, options), faults));
+        if (!restoring && !scenario.disastrous()) {
+            workers.getLast().client.promise.make(scenario);
+        }
         return workers.getLast();
     }
 
@@ -131,7 +141,13 @@ final class Workload {
                                     ? CompletableFuture.completedFuture(null)
                                     : CompletableFuture.failedFuture(failure));
         }
-        return worker.transact(programs.reader(), false);
+        return worker.transact(dice.chance(LINGERING_SHARE) ? lingering(programs.reader()) : programs.reader(), false);
+    }
+
+    private Program lingering(Program reader) {
+        long time = dice.scaled(SECOND, 15 * SECOND);
+        return (client, txn) ->
+                txn.start().thenCompose(started -> client.sleep(time)).thenCompose(woken -> reader.run(client, txn));
     }
 
     /** Kills a worker wherever it is. Another takes its place, and may later ask what became of its commits. */

@@ -82,6 +82,26 @@ class OpenSnapshotsTest extends Script {
         assertReadsOld(someone, snapshot);
     }
 
+    @Test
+    void aSnapshotLastsThoughTheOraclesClockRunsFast() {
+        start(3, 1);
+        put("a/", "old");
+        Client reader = client();
+        Recorded snapshot = begin(reader);
+        put("a/", "new");
+        Host oracle = leader(Groups.ORACLE);
+        oracle.clock().setRate(300);
+        seconds(5);
+
+        Runnable repair = isolate(reader.port);
+        seconds(7);
+        repair.run();
+        seconds(5);
+        oracle.clock().setRate(100);
+
+        assertReadsOld(reader, snapshot);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theLimitOfASnapshotAtAnOldHoldCountsFromTheEndOfTheHold(boolean failover) {

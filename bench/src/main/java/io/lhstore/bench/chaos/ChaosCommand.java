@@ -37,7 +37,7 @@ public final class ChaosCommand implements Callable<Integer> {
     /** Small enough that splits, repair, checkpoints, snapshots and clean-up go on all the time. */
     private static final long BUCKET_BYTES = 16 << 10;
 
-    private static final Duration RETENTION = Duration.ofSeconds(5);
+    static final Duration RETENTION = Duration.ofSeconds(5);
     private static final Map<String, String> SETTINGS = Map.of(
             "repair-millis", "5000",
             "checkpoint-bytes", "4MiB",

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 
 /** One client thread, which uses the public API in every way that it can and records all of it. */
 final class Worker {
@@ -23,6 +24,9 @@ final class Worker {
     static final long PAST = Timestamps.ofMillis(45_000);
 
     private static final long RECENT = Timestamps.ofMillis(3000);
+
+    /** Well beyond the retention time and a step of the safe point. */
+    private static final int LONGEST_LINGER_SECONDS = 10;
 
     private record Unsettled(Attempt attempt, String handle) {}
 
@@ -47,15 +51,15 @@ final class Worker {
         if (draw < 400) {
             tolerate(this::transact);
         } else if (draw < 700) {
-            tolerate(this::commitOnce);
+            tolerate(() -> keepingItsSnapshot(_ -> commitOnce()));
         } else if (draw < 703) {
-            tolerate(this::die);
+            tolerate(() -> keepingItsSnapshot(_ -> die()));
         } else if (draw < 800) {
             tolerate(this::readThePast);
         } else if (draw < 820) {
             tolerate(this::settle);
         } else {
-            tolerate(() -> readSnapshot(draw == 999));
+            tolerate(() -> keepingItsSnapshot(contact -> readSnapshot(contact, draw == 999)));
         }
     }
 
@@ -74,6 +78,16 @@ final class Worker {
             journal.count("unknown");
         }
         return false;
+    }
+
+    /** For an action that takes a new snapshot. */
+    private static void keepingItsSnapshot(Consumer<Contact> action) {
+        Contact contact = new Contact();
+        try {
+            action.accept(contact);
+        } catch (RuntimeException e) {
+            throw contact.judge(e);
+        }
     }
 
     /** Each run of the function is an attempt. Its record begins ahead, since the store takes the timestamps. */
@@ -161,14 +175,17 @@ final class Worker {
         }
     }
 
-    private void readSnapshot(boolean linger) {
+    private void readSnapshot(Contact contact, boolean linger) {
         try (Attempt attempt = history.begin(name);
                 Snapshot snapshot = store.snapshot()) {
             attempt.started(snapshot.timestamp());
             Observer observer = new Observer(keys, attempt);
             observer.readSome(snapshot);
-            if (linger) {
-                Patience.sleep(Duration.ofMillis(ThreadLocalRandom.current().nextInt(6000)));
+            for (int seconds = linger ? ThreadLocalRandom.current().nextInt(LONGEST_LINGER_SECONDS) : 0;
+                    seconds > 0;
+                    seconds--) {
+                Patience.sleep(Duration.ofSeconds(1));
+                contact.renew(store::timestamp);
             }
             observer.readSome(snapshot);
         }

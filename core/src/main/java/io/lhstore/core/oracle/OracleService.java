@@ -58,8 +58,8 @@ public final class OracleService implements Service {
             // The last leader may have used none of what it had reserved.
             skips.add(oracle.ceiling() - lead, oracle.ceiling());
         }
-        retention = new Retention(context, oracle, skips);
         steady = new SteadyClock(context.now());
+        retention = new Retention(context, oracle, skips, steady);
         confirmedVersion = context.layout.version();
         tickedAt = context.now();
         expected = next = Math.max(1, oracle.ceiling());

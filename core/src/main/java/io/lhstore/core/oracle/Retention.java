@@ -1,7 +1,7 @@
 package io.lhstore.core.oracle;
 
 import io.lhstore.core.runtime.Basics;
-import io.lhstore.core.runtime.Period;
+import io.lhstore.core.runtime.SteadyClock;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Timestamps;
@@ -21,25 +21,26 @@ final class Retention {
 
     private final Basics context;
     private final Skips skips;
+    private final SteadyClock clock;
     private final long limit;
     private final List<Offer> offers = new ArrayList<>();
 
     /** By then, clients have repeated what they told the last leader of their snapshots. */
     private final long informedAt;
 
-    private final Period holdPeriod;
+    private long periodEnd;
 
     /** The oldest snapshots reported open in this period, and in the one before. */
     private long held = Long.MAX_VALUE;
 
     private long heldBefore = Long.MAX_VALUE;
 
-    Retention(Basics context, Oracle inherited, Skips skips) {
+    Retention(Basics context, Oracle inherited, Skips skips, SteadyClock clock) {
+        this.clock = clock;
         this.context = context;
         this.skips = skips;
         limit = Timestamps.ofMillis(context.settings.get(Setting.SNAPSHOT_LIMIT_MILLIS));
-        holdPeriod = new Period(context.clock, Limits.SNAPSHOT_HOLD_MILLIS);
-        informedAt = context.now() + (inherited.ceiling() == 0 ? 0 : Limits.SNAPSHOT_HOLD_MILLIS);
+        informedAt = clock.millis() + (inherited.ceiling() == 0 ? 0 : Limits.SNAPSHOT_HOLD_MILLIS);
         // The last leader may have had a far longer limit.
         long latest = inherited.ceiling() + limit / PARTS_OF_LIMIT;
         inherited
@@ -56,7 +57,8 @@ final class Retention {
     }
 
     void tick() {
-        if (holdPeriod.isDue()) {
+        if (clock.millis() >= periodEnd) {
+            periodEnd = clock.millis() + Limits.SNAPSHOT_HOLD_MILLIS;
             heldBefore = held;
             held = Long.MAX_VALUE;
         }
@@ -67,7 +69,7 @@ final class Retention {
         long longestHeld =
                 offers(newest).stream().mapToLong(Offer::getOldest).reduce(skips.before(newest, limit), Math::min);
         long open = Math.max(Math.min(held, heldBefore), longestHeld);
-        return context.now() < informedAt ? 0 : Math.max(1, Math.min(retained(newest), open));
+        return clock.millis() < informedAt ? 0 : Math.max(1, Math.min(retained(newest), open));
     }
 
     /** Which snapshots could be opened within the limit, up to the present. */
