@@ -66,12 +66,14 @@ final class RocksRows implements Rows, AutoCloseable {
     private final ValueCleaner cleaner;
     private final Compactor compactor;
     private final Eraser eraser;
+    private final DeadRanges dead = new DeadRanges();
     private final List<RangeExport> exports = new CopyOnWriteArrayList<>();
 
     /** Guarded by {@link #exports}. */
     private long safePoint;
 
     private long floor;
+    private volatile boolean isCleaning;
     private volatile long commitsFrom;
     private volatile long deletionsFrom = Long.MAX_VALUE;
 
@@ -79,7 +81,7 @@ final class RocksRows implements Rows, AutoCloseable {
         this.disk = disk;
         this.database = database;
         Clears clears = new Clears(State.CLEARS.read(database));
-        sample = new SizeSample(State.SAMPLE.read(database));
+        sample = new SizeSample(State.SAMPLE.read(database), State.DELETED.read(database));
         floor = NativeLibrary.historyFloor(database.rocks, database.versions);
         try {
             values = new ValueLog(
@@ -95,10 +97,9 @@ final class RocksRows implements Rows, AutoCloseable {
         cache = new NewestCache(database.tuning.newestCacheBytes);
         filter = new KeyFilter(database);
         reader = new VersionReader(database, staging, clears, values, cache, filter);
-        DeadRanges dead = new DeadRanges();
         writer = new RowWriter(database, staging, values, reader, clears, sample, dead);
         scans = new Scans(database, staging, clears, reader, writer);
-        collector = new Collector(database, writer, reader, sample, dead);
+        collector = new Collector(database, writer, reader, sample, dead, disk);
         census = new Census(values, sample);
         cleaner = new ValueCleaner(database, values, reader, writer, sample, census, disk);
         compactor = new Compactor(database, writer::drain, dead);
@@ -232,7 +233,13 @@ final class RocksRows implements Rows, AutoCloseable {
                 raiseFloor(safePoint);
             }
             collector.sweepNotes(safePoint, commitsFrom, Math.min(floor + 1, deletionsFrom));
+            isCleaning = cleaner.isAtWork();
         });
+    }
+
+    @Override
+    public boolean isFreeingSpace() {
+        return collector.hasDeletionsAhead() || dead.isShrinking() || isCleaning;
     }
 
     private void raiseFloor(long newSafePoint) {
@@ -251,7 +258,9 @@ final class RocksRows implements Rows, AutoCloseable {
 
     @Override
     public synchronized void erase(long nowMillis, long withinMillis) {
-        database.run(() -> eraser.erase(floor, nowMillis, withinMillis, disk.spareBytes() > 0));
+        // A step flushes, which must not be what takes the last of the room.
+        boolean hasRoom = disk.freeBytes() > database.tuning.stageBytes;
+        database.run(() -> eraser.erase(floor, nowMillis, withinMillis, hasRoom));
     }
 
     @Override

@@ -285,7 +285,7 @@ class ErasureTest {
         assertErasedInADay(writeAndDelete());
     }
 
-    @KnownIssue("the files with the deleted value")
+    @Test
     void aFullDiskIsErasedToo() throws Exception {
         ByteString secret = writeAndDelete();
         rows.close();

@@ -163,6 +163,11 @@ public interface Rows {
         return false;
     }
 
+    /** Whether deletions take room that {@link #collect} is yet to win back. It never waits, so the node's thread may ask. */
+    default boolean isFreeingSpace() {
+        return false;
+    }
+
     /** Estimates the bytes of keys and values in each range, counting newest versions only. Called every second. */
     long[] sizes(List<Range> ranges);
 

@@ -1,8 +1,8 @@
 package io.lhstore.storage.gc;
 
-import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.storage.memory.SizeSample;
+import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.record.Note;
 import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
@@ -39,10 +39,15 @@ public final class Collector {
     private long sweptStamp;
     private long sweptDeletionsFrom;
 
+    private long sweptFloor;
     private long notesLeft;
 
-    public Collector(Database database, RowWriter writer, VersionReader reader, SizeSample sample, DeadRanges dead) {
-        tombstones = new Tombstones(sample, dead);
+    /** The floor at the beginning of the last sweep that has ended. */
+    private volatile long finishedFloor;
+
+    public Collector(
+            Database database, RowWriter writer, VersionReader reader, SizeSample sample, DeadRanges dead, Disk disk) {
+        tombstones = new Tombstones(sample, dead, disk);
         this.database = database;
         this.writer = writer;
         this.reader = reader;
@@ -69,16 +74,18 @@ public final class Collector {
             cursor = new byte[0];
             sweptAt = safePoint;
             sweptDeletionsFrom = deletionsFrom;
+            sweptFloor = floor;
             notesLeft = 0;
             sweptStamp = writer.stamp();
             tombstones.review(sweptStamp);
         }
-        if (cursor == null) {
+        long room = cursor == null ? 0 : tombstones.roomBytes();
+        if (room == 0) {
             return;
         }
         try (RocksIterator notes = database.rocks.newIterator(database.notes)) {
             notes.seek(cursor);
-            for (int seen = 0; seen < NOTES_PER_CALL && Database.hasEntry(notes); seen++, notes.next()) {
+            for (int seen = 0; seen < NOTES_PER_CALL && room > 0 && Database.hasEntry(notes); seen++, notes.next()) {
                 Note note = Note.decode(notes.key());
                 long keptFrom = switch (note.kind()) {
                     case COMMIT -> commitsFrom;
@@ -91,14 +98,20 @@ public final class Collector {
                 }
                 long expired = writer.expire(note);
                 if (expired != 0) {
-                    tombstones.count(Keys.position(note.key()), expired);
+                    room -= tombstones.count(note.key(), expired);
                 }
             }
             cursor = Database.hasEntry(notes) ? notes.key() : null;
         }
         if (cursor == null) {
-            tombstones.sweptBelow(sweptDeletionsFrom);
+            tombstones.sweptBelow(sweptDeletionsFrom, sweptFloor);
+            finishedFloor = sweptFloor;
         }
+    }
+
+    /** Whether some deletion is yet to be swept below the floor. */
+    public boolean hasDeletionsAhead() {
+        return writer.lastDeletionStamp() > finishedFloor;
     }
 
     /** The more notes are waiting, the rarer the sweeps, which keeps a long retention time cheap. */

@@ -60,7 +60,7 @@ public final class Compactor implements AutoCloseable {
             List<Range> due = dead.takeBelow(floor);
             if (!due.isEmpty()) {
                 drain.run();
-                round = CompletableFuture.supplyAsync(() -> compact(due, floor), thread);
+                round = CompletableFuture.supplyAsync(() -> compact(due), thread);
             }
         }
     }
@@ -74,13 +74,10 @@ public final class Compactor implements AutoCloseable {
                 thread);
     }
 
-    private long compact(List<Range> ranges, long floor) {
+    private long compact(List<Range> ranges) {
         long began = System.nanoTime();
-        for (Range range : joinNeighbours(ranges)) {
-            if (!compact(range)) {
-                dead.add(range, floor);
-            }
-        }
+        dead.finish(
+                joinNeighbours(ranges).stream().filter(range -> !compact(range)).toList());
         long now = System.nanoTime();
         return now + Math.min(REST_PER_WORK * (now - began), LONGEST_REST.toNanos());
     }

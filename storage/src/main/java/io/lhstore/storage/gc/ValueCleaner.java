@@ -57,6 +57,13 @@ public final class ValueCleaner {
     private @Nullable Evacuation running;
     private volatile long excessGarbage;
 
+    /** From when the disk is short of room until it has plenty, whatever was removed is given back, at any price. */
+    private boolean isPressed;
+
+    // The large bytes that had ever been removed at the last look, and the newest file that may hold some of them.
+    private long removedBytes = -1;
+    private int lastFileWithRemovals;
+
     /** Whether its range may have more files. */
     private boolean isPartial;
 
@@ -84,6 +91,11 @@ public final class ValueCleaner {
     /** The garbage beyond what the disk has room for, which sets the pace. */
     public long excessGarbageBytes() {
         return excessGarbage;
+    }
+
+    /** Whether files are being emptied, or wait to be freed. */
+    public boolean isAtWork() {
+        return running != null || retiredBytes() > 0;
     }
 
     /** Does a bounded amount of work. The stamp is the last change's. */
@@ -124,8 +136,9 @@ public final class ValueCleaner {
     }
 
     private @Nullable Evacuation begin() {
-        List<ValueFile> files = values.filesInUse();
-        double worth = leastRatioToClean();
+        isPressed = sample.removedLargeBytes() > SLACK_BYTES && (isPressed ? disk.isTight() : disk.isShortOfRoom());
+        List<ValueFile> files = isPressed ? filesWithRemovals() : values.filesInUse();
+        double worth = isPressed ? 0 : leastRatioToClean();
         Queue<Census.Candidate> ranking = census.ranking();
         for (Census.Candidate best; (best = ranking.peek()) != null && best.ratio() >= worth; ) {
             List<ValueFile> oldest = oldestOf(best.range(), files);
@@ -139,7 +152,27 @@ public final class ValueCleaner {
                 return new Evacuation(database, values, reader, writer, oldest, bytesMoved);
             }
         }
+        if (isPressed) {
+            census.expire();
+        }
         return null;
+    }
+
+    /** The estimates can't tell a little garbage from none, so it is the files' age that brings the search to an end. */
+    private List<ValueFile> filesWithRemovals() {
+        long removed = sample.everRemovedLargeBytes();
+        List<ValueFile> files = values.filesInUse();
+        if (removed != removedBytes) {
+            removedBytes = removed;
+            lastFileWithRemovals =
+                    files.stream().mapToInt(file -> file.id).max().orElse(0);
+        }
+        List<ValueFile> older =
+                files.stream().filter(file -> file.id <= lastFileWithRemovals).toList();
+        if (older.isEmpty()) {
+            sample.forgetRemovedLargeBytes(Long.MAX_VALUE);
+        }
+        return older;
     }
 
     /**
@@ -154,7 +187,8 @@ public final class ValueCleaner {
         if (retired == 0) {
             return 2 * bytes <= free;
         }
-        return spare > 0 ? bytes + retired / 4 <= spare : bytes <= (free + spare) / 2;
+        boolean mayUseReserve = spare <= 0 || (isPressed && disk.isShortOfRoom());
+        return mayUseReserve ? bytes <= (free + spare) / 2 : bytes + retired / 4 <= spare;
     }
 
     private void finish(Evacuation evacuation) {

@@ -57,6 +57,11 @@ public final class SizeSample {
     private long[] pieceStarts = {0};
     private long[] pieceBytes = {0};
 
+    public SizeSample(ByteBuffer saved, ByteBuffer savedDeleted) {
+        this(saved);
+        deletedTable = savedDeleted.hasRemaining() ? savedDeleted.getLong() : 0;
+    }
+
     public SizeSample(ByteBuffer saved) {
         if (saved.hasRemaining()) {
             capacity = saved.getInt();
@@ -158,9 +163,14 @@ public final class SizeSample {
         return tableBytes(total, large);
     }
 
-    /** How much of {@link #tableBytes} has been deleted since the opening. */
+    /** How much of {@link #tableBytes} has been deleted, and may still be in the tables. */
     public synchronized long deletedTableBytes() {
         return deletedTable;
+    }
+
+    /** A compaction has removed so many of those. */
+    public synchronized void forgetDeletedTableBytes(long bytes) {
+        deletedTable -= bytes;
     }
 
     private static long tableBytes(long all, long large) {
@@ -179,6 +189,10 @@ public final class SizeSample {
             }
         }
         return sizes;
+    }
+
+    public synchronized byte[] saveDeleted() {
+        return ByteBuffer.allocate(Long.BYTES).putLong(deletedTable).array();
     }
 
     /** Null if nothing changed since the last call. */

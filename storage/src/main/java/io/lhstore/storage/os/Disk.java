@@ -87,6 +87,16 @@ public class Disk {
         return freeBytes() - reserveBytes;
     }
 
+    /** Whether the node may be refusing new writes, which it does until an eighth of the reserve is spare. */
+    public boolean isShortOfRoom() {
+        return spareBytes() <= reserveBytes / 8;
+    }
+
+    /** Whether it has less than twice the reserve. */
+    public boolean isTight() {
+        return spareBytes() <= reserveBytes;
+    }
+
     /** Repeats a write of about so many bytes for as long as it fails for lack of space. */
     public <T> T whenThereIsRoom(long bytes, Write<T> write) throws IOException {
         boolean failedWithRoom = false;

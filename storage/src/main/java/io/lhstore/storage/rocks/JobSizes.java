@@ -61,11 +61,15 @@ public final class JobSizes {
 
     private void set(ColumnFamilyHandle family, long ownFirstLevel, long wanted) throws RocksDBException {
         long table = tableBytes(wanted);
+        // So little room bounds level 0 by itself, and a write must not wait for a compaction that may never fit.
+        int mostTables = wanted < 2 * stageBytes ? Short.MAX_VALUE : Tuning.MOST_LEVEL0_TABLES;
         rocks.setOptions(
                 family,
                 MutableColumnFamilyOptions.builder()
                         .setMaxBytesForLevelBase(ownFirstLevel)
                         .setTargetFileSizeBase(table)
+                        .setLevel0SlowdownWritesTrigger(mostTables / 2)
+                        .setLevel0StopWritesTrigger(mostTables)
                         .setMaxCompactionBytes(Math.min(TABLES_PER_COMPACTION * table, 2 * wanted))
                         .build());
     }

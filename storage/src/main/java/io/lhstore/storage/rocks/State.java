@@ -16,6 +16,8 @@ public enum State {
     PROGRESS,
     /** See {@code SizeSample}. */
     SAMPLE,
+    /** See {@code SizeSample#deletedTableBytes}. */
+    DELETED,
     /** See {@code Clears}. */
     CLEARS,
     /** See {@code ValueLog}. */

@@ -64,6 +64,8 @@ public final class RowWriter {
     /** A clear hides older versions at once, whatever the floor. */
     private long lastClearStamp;
 
+    private volatile long lastDeletionStamp;
+
     private @Nullable Rewrites watched;
 
     // What belongs to the active stage.
@@ -105,6 +107,7 @@ public final class RowWriter {
         stamp = progress.hasRemaining() ? progress.getLong() : 0;
         sequenceAtStart = sequence == 0 ? -1 : sequence;
         Arrays.fill(commitBounds, stamp);
+        lastDeletionStamp = stamp;
         drainedStamp.set(stamp);
         flushedStamp.set(stamp);
         clears.since(0).forEach(range -> dead.add(range, stamp));
@@ -116,6 +119,11 @@ public final class RowWriter {
 
     public synchronized long stamp() {
         return stamp;
+    }
+
+    /** No deletion has a later stamp. */
+    public long lastDeletionStamp() {
+        return lastDeletionStamp;
     }
 
     /** The changes through this stamp are in RocksDB. */
@@ -187,6 +195,7 @@ public final class RowWriter {
         stage(key, version);
         oldestStaged = Math.min(oldestStaged, version.commit());
         if (version.value() == null) {
+            lastDeletionStamp = stamp;
             append(new Note(version.key(), version.commit(), Note.Kind.DELETION));
         }
     }
@@ -210,6 +219,7 @@ public final class RowWriter {
     private void saveCheckpoint(Encoding checkpoint) {
         changed = true;
         stagedState.put(State.CHECKPOINT, checkpoint);
+        stage(State.DELETED, sample.saveDeleted());
         byte[] saved = sample.save();
         if (saved != null) {
             stage(State.SAMPLE, saved);
