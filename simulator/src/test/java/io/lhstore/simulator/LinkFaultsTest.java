@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One link fails, and stays so until all is checked. Every group keeps a quorum. */
 class LinkFaultsTest extends Script {
@@ -121,6 +122,22 @@ class LinkFaultsTest extends Script {
         assertThat(refusal.getCode()).isEqualTo(Code.RETRY);
         assertThat(refusal.getDetail()).contains("no copy of bucket 0");
         assertThat(counter("forwards_refused_third")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aClientGoesRoundRelaysThatReachNoNode(int count) {
+        relays = count;
+        start(3, 1);
+        put("a/", "1");
+        for (Host relay : cluster.hosts().subList(3, 3 + count)) {
+            cluster.hosts().subList(0, 3).forEach(node -> {
+                cut(relay.port(), node.port());
+                cut(node.port(), relay.port());
+            });
+        }
+        soon("a timestamp comes", on(someone, someone.engine::timestamp));
+        soon("a write commits", write(someone, "2", "a/"));
     }
 
     private Request coordinatedCommit(List<String> keys) {

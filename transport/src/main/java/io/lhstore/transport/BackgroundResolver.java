@@ -31,6 +31,7 @@ final class BackgroundResolver extends InetNameResolver {
             Executors.newCachedThreadPool(new DefaultThreadFactory("lhstore-lookup", true));
 
     private static final Map<String, Integer> TURNS = new ConcurrentHashMap<>();
+    private static final Map<String, Integer> CHOICES = new ConcurrentHashMap<>();
 
     private BackgroundResolver(EventExecutor loop) {
         super(loop);
@@ -41,10 +42,18 @@ final class BackgroundResolver extends InetNameResolver {
         lookUp(host, promise, found -> inTurn(host, found));
     }
 
-    /** The next lookup of the name gives its next address. */
-    static void passOver(String host) {
+    static int turn(String host) {
+        return TURNS.getOrDefault(host, 0);
+    }
+
+    static boolean hasSeveral(String host) {
+        return CHOICES.getOrDefault(host, 0) > 1;
+    }
+
+    /** The next lookup of the name gives its next address. Connections of one turn count once, or they could go full circle. */
+    static void passOver(String host, int turn) {
         if (!isLiteral(host)) {
-            TURNS.merge(host, 1, Integer::sum);
+            TURNS.merge(host, turn + 1, Math::max);
         }
     }
 
@@ -53,7 +62,10 @@ final class BackgroundResolver extends InetNameResolver {
         List<InetAddress> choices = Arrays.stream(found)
                 .filter(address -> address.getAddress().length == found[0].getAddress().length)
                 .toList();
-        return choices.get(Math.floorMod(TURNS.getOrDefault(host, 0), choices.size()));
+        if (!isLiteral(host)) {
+            CHOICES.put(host, choices.size());
+        }
+        return choices.get(Math.floorMod(turn(host), choices.size()));
     }
 
     private static boolean isLiteral(String host) {

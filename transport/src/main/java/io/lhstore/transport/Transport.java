@@ -62,7 +62,8 @@ public final class Transport {
                     @Override
                     protected void initChannel(Channel channel) {
                         tune(channel);
-                        channel.closeFuture().addListener(closed -> BackgroundResolver.passOver(address.host()));
+                        int turn = BackgroundResolver.turn(address.host());
+                        channel.closeFuture().addListener(closed -> BackgroundResolver.passOver(address.host(), turn));
                         if (tls != null) {
                             channel.pipeline().addLast(tls.connecting(channel));
                         }
@@ -70,6 +71,11 @@ public final class Transport {
                     }
                 })
                 .connect(address.host(), address.port());
+    }
+
+    /** Whether the next connection may reach another machine, by the last lookup of the name. */
+    public static boolean leadsToSeveral(Address address) {
+        return BackgroundResolver.hasSeveral(address.host());
     }
 
     /** For a connection that has just been made. Its round trip is that of its handshake, as the kernel timed it. */

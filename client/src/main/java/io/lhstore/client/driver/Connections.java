@@ -29,6 +29,7 @@ final class Connections implements io.lhstore.client.engine.Transport {
 
     private final BooleanSupplier mayStart;
     private final Map<String, Connection> open = new HashMap<>();
+    private final Map<String, Connection> aside = new HashMap<>();
 
     Connections(ClientLoop loop, @Nullable Tls tls, Consumer<Consumer<Engine>> events, BooleanSupplier mayStart) {
         this.mayStart = mayStart;
@@ -39,10 +40,19 @@ final class Connections implements io.lhstore.client.engine.Transport {
 
     @Override
     public void send(String address, Frame frame) {
-        Connection connection = open.get(address);
+        send(open, address, frame);
+    }
+
+    @Override
+    public void sendAside(String address, Frame frame) {
+        send(aside, address, frame);
+    }
+
+    private void send(Map<String, Connection> among, String address, Frame frame) {
+        Connection connection = among.get(address);
         if (connection == null) {
             connection = new Connection(address);
-            open.put(address, connection);
+            among.put(address, connection);
             connection.connect();
         }
         connection.send(frame);
@@ -50,9 +60,18 @@ final class Connections implements io.lhstore.client.engine.Transport {
 
     @Override
     public void close(String address) {
-        Connection connection = open.remove(address);
-        if (connection != null) {
-            connection.close();
+        for (Map<String, Connection> among : List.of(open, aside)) {
+            Connection connection = among.remove(address);
+            if (connection != null) {
+                connection.close();
+            }
+        }
+    }
+
+    @Override
+    public void passOver(String address) {
+        if (Transport.leadsToSeveral(Address.parse(address))) {
+            close(address);
         }
     }
 
@@ -149,6 +168,10 @@ final class Connections implements io.lhstore.client.engine.Transport {
         private void broke(String reason) {
             if (open.remove(address, this)) {
                 events.accept(engine -> engine.disconnected(address, reason));
+                close();
+                // The engine forgets the address, and would never close the other.
+                Connections.this.close(address);
+            } else if (aside.remove(address, this)) {
                 close();
             }
         }

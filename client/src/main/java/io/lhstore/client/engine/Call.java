@@ -29,6 +29,8 @@ final class Call {
     int retries;
     /** How many nodes have been no help, which picks the next one to try. */
     int rotation;
+    /** It goes by its rotation alone, and not to the remembered leader. */
+    boolean doubtsLeader;
     /** What a node last gave as its reason. */
     String detail = "";
     /** The last failure to reach a node. */

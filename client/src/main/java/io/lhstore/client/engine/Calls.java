@@ -29,9 +29,6 @@ final class Calls {
     /** A live node answers within about a second, if only with RETRY. After this, the request was lost on the way. */
     private static final int LOST_MILLIS = 2500;
 
-    /** Data is given time to pass at this rate before it is sent again: on a slow link, copies only slow each other. */
-    private static final int SLOWEST_BYTES_PER_MILLI = 2000;
-
     private static final int GOODBYE_MILLIS = 1000;
 
     final Voided voided;
@@ -327,10 +324,10 @@ final class Calls {
     }
 
     private void checkOn(Call call, Peer peer) {
-        long waited = timers.now() - Math.max(call.sentAt + call.bytes / SLOWEST_BYTES_PER_MILLI, peer.streamedAt);
+        long waited = timers.now() - Math.max(call.sentAt + call.bytes / Peers.SLOWEST_BYTES_PER_MILLI, peer.streamedAt);
         if (peer.suspect && waited >= HELD_MILLIS && !router.choose(call).suspect) {
             leaveSuspect(call, peer, true);
-        } else if (waited >= LOST_MILLIS + peers.lag.allowanceMillis() + peer.waitingBytes / SLOWEST_BYTES_PER_MILLI) {
+        } else if (waited >= LOST_MILLIS + peers.lag.allowanceMillis() + peer.waitingBytes / Peers.SLOWEST_BYTES_PER_MILLI) {
             call.rotation++;
             retry(call, true);
         }

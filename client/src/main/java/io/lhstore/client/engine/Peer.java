@@ -23,6 +23,12 @@ final class Peer {
     long usedAt;
     /** When part of a long frame last came from it. Other answers may be queued behind that. */
     long streamedAt = Long.MIN_VALUE;
+    /** Until when its connection may have much data queued. A call that ends or is resent leaves its data there. */
+    long crowdedUntil = Long.MIN_VALUE;
+    /** When to try another address of its name if it stays silent, or 0, and how many have been tried. */
+    long passOverAt;
+
+    int passedOver;
     /** It hung up or fell silent, and has not been heard since. */
     boolean suspect;
     /** Why it is suspect, in words for the user. */
@@ -68,6 +74,8 @@ final class Peer {
 
     void heard(long now) {
         foreign = false;
+        passOverAt = 0;
+        passedOver = 0;
         suspect = false;
         quietSince = now;
         heardAt = now;

@@ -31,6 +31,16 @@ final class Peers {
     /** A ping queues behind the data before it, so that data gets time to pass at this rate. */
     private static final int SLOW_BYTES_PER_MILLI = 20_000;
 
+    /** Data is given time to pass at this rate before it is sent again: on a slow link, copies only slow each other. */
+    static final int SLOWEST_BYTES_PER_MILLI = 2000;
+
+    /** A renewal could be too late behind this much. */
+    private static final int CROWD_BYTES = 32 << 10;
+
+    private static final int CROWD_MILLIS = 30_000;
+    private static final long PASS_OVER_MILLIS = 1500;
+    private static final int MOST_DOUBLINGS = 3;
+
     /** Below the age at which nodes ask about a lock that is in nobody's way. */
     private static final int LINGER_MILLIS = 1000;
 
@@ -118,20 +128,41 @@ final class Peers {
         for (Peer peer : urgent) {
             peer.urgent = false;
             lingering.remove(peer);
-            int first = 0;
-            while (first < peer.outbox.size()) {
-                first = sendFrame(peer, first, cluster);
+            sendRenewalsAside(peer, cluster);
+            for (int first = 0; first < peer.outbox.size(); ) {
+                Frame frame = pack(peer, peer.outbox, first, cluster);
+                transport.send(peer.address, frame);
+                first += frame.getRequestsCount();
             }
             peer.outbox.clear();
         }
         urgent.clear();
     }
 
-    /** Returns the first request that did not fit. */
-    private int sendFrame(Peer peer, int first, long cluster) {
+    /** On a slow link they would wait behind prewrites for longer than a lock lasts. */
+    private void sendRenewalsAside(Peer peer, long cluster) {
+        if (peer.waitingBytes > CROWD_BYTES) {
+            peer.crowdedUntil = timers.now() + CROWD_MILLIS;
+        }
+        if (timers.now() >= peer.crowdedUntil) {
+            return;
+        }
+        List<Request> renewals = peer.outbox.stream().filter(Request::hasRenew).toList();
+        if (!renewals.isEmpty()) {
+            peer.outbox.removeIf(Request::hasRenew);
+            for (int first = 0; first < renewals.size(); ) {
+                Frame frame = pack(peer, renewals, first, cluster);
+                transport.sendAside(peer.address, frame);
+                first += frame.getRequestsCount();
+            }
+        }
+    }
+
+    /** As many as fit, from the first on. */
+    private Frame pack(Peer peer, List<Request> requests, int first, long cluster) {
         int end = first;
-        for (int bytes = 0; end < peer.outbox.size() && bytes < Limits.FRAME_TARGET_BYTES; end++) {
-            bytes += peer.outbox.get(end).getSerializedSize();
+        for (int bytes = 0; end < requests.size() && bytes < Limits.FRAME_TARGET_BYTES; end++) {
+            bytes += requests.get(end).getSerializedSize();
         }
         peer.usedAt = timers.now();
         if (open.add(peer)) {
@@ -139,9 +170,7 @@ final class Peers {
         }
         tally.frames++;
         tally.requests += end - first;
-        Frame.Builder frame = Frame.newBuilder().setCluster(cluster).addAllRequests(peer.outbox.subList(first, end));
-        transport.send(peer.address, frame.build());
-        return end;
+        return Frame.newBuilder().setCluster(cluster).addAllRequests(requests.subList(first, end)).build();
     }
 
     void heard(Peer peer) {
@@ -187,7 +216,21 @@ final class Peers {
             }
             if (silence >= SUSPECT_MILLIS + peer.waitingBytes / SLOW_BYTES_PER_MILLI) {
                 peer.fellSilent();
+                passOverInTime(peer);
             }
+        }
+    }
+
+    /** A paused node keeps its connections open. The wait doubles, in case every address is only slow. */
+    private void passOverInTime(Peer peer) {
+        if (peer.passOverAt == 0) {
+            peer.passOverAt = timers.now()
+                    + (PASS_OVER_MILLIS << Math.min(peer.passedOver, MOST_DOUBLINGS))
+                    + peer.waitingBytes / SLOWEST_BYTES_PER_MILLI;
+        } else if (timers.now() >= peer.passOverAt) {
+            peer.passOverAt = 0;
+            peer.passedOver++;
+            transport.passOver(peer.address);
         }
     }
 

@@ -13,11 +13,17 @@ final class Renewals {
 
     private static final Request.Renew RENEW = Request.Renew.getDefaultInstance();
 
+    private static final class Owner {
+        long renewedAt;
+        /** The renewals since the last answer. */
+        int unanswered;
+    }
+
     private final Timers timers;
     private final Calls calls;
     private final BusyNodes busyNodes;
     private final Timers.Chore checker;
-    private final Map<Commit, Long> renewedAt = new LinkedHashMap<>();
+    private final Map<Commit, Owner> owners = new LinkedHashMap<>();
 
     Renewals(Timers timers, Calls calls, BusyNodes busyNodes) {
         this.busyNodes = busyNodes;
@@ -27,32 +33,43 @@ final class Renewals {
     }
 
     void start(Commit commit) {
-        renewedAt.put(commit, timers.now());
+        Owner owner = new Owner();
+        owner.renewedAt = timers.now();
+        owners.put(commit, owner);
         checker.wake();
     }
 
     void stop(Commit commit) {
-        renewedAt.remove(commit);
+        owners.remove(commit);
     }
 
     private boolean renewDue() {
         // Where a store or a node is behind, all commits need renewing, so each renewal must cost less.
         boolean behind = calls.allowanceMillis() > Limits.LOCK_RENEWAL_MILLIS || busyNodes.isAnyBusy();
         int period = (behind ? LONG_PERIOD_MILLIS : Limits.LOCK_RENEWAL_MILLIS) - CHECK_MILLIS;
-        for (Map.Entry<Commit, Long> entry : renewedAt.entrySet()) {
-            if (timers.now() - entry.getValue() >= period) {
-                entry.setValue(timers.now());
+        for (Map.Entry<Commit, Owner> entry : owners.entrySet()) {
+            Owner owner = entry.getValue();
+            if (timers.now() - owner.renewedAt >= period) {
+                owner.renewedAt = timers.now();
                 Handle handle = entry.getKey().handle();
                 Request.Builder renewal =
                         Engine.request(handle.primary(), handle.start()).setRenew(RENEW);
                 if (behind) {
                     calls.post(renewal, true);
                 } else {
-                    // With an answer asked for, a renewal follows its bucket through a failover.
-                    calls.start(renewal, timers.now() + 2 * Limits.LOCK_RENEWAL_MILLIS, response -> {}, failure -> {});
+                    follow(owner, renewal);
                 }
             }
         }
-        return !renewedAt.isEmpty();
+        return !owners.isEmpty();
+    }
+
+    /** A node may hold a request for longer than a renewal lasts, so the next one takes over the search for the leader. */
+    private void follow(Owner owner, Request.Builder renewal) {
+        Call call = new Call(
+                renewal, timers.now() + 2 * Limits.LOCK_RENEWAL_MILLIS, response -> owner.unanswered = 0, failure -> {});
+        call.rotation = owner.unanswered++;
+        call.doubtsLeader = call.rotation > 0;
+        calls.start(call);
     }
 }

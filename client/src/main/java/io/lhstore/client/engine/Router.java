@@ -25,6 +25,9 @@ final class Router {
     /** Every so many failures, a call ignores the remembered leader, in case two nodes point at each other. */
     private static final int DOUBT_LEADER_EVERY = 4;
 
+    /** Every so many failures, a call for timestamps asks the oracle itself, in case the relays can't reach it. */
+    private static final int SKIP_RELAYS_EVERY = 3;
+
     final KnownCluster cluster;
     private final Peers peers;
     private final Options options;
@@ -106,9 +109,10 @@ final class Router {
                 || (call.request.hasCoordinate() && !call.request.getKey().isEmpty())) {
             int bucket = Lh.address(Keys.hash(call.request.getKey()), image);
             call.request.setBucket(bucket);
-            peer = inGroup(bucket, call.rotation);
+            peer = call.doubtsLeader ? firstUsable(layout.replicas(bucket), call.rotation) : inGroup(bucket, call.rotation);
         } else if (call.request.hasTimestamps()) {
-            Peer relay = firstUsable(relays, spread + call.rotation);
+            boolean skips = call.rotation % SKIP_RELAYS_EVERY == SKIP_RELAYS_EVERY - 1;
+            Peer relay = skips ? null : firstUsable(relays, spread + call.rotation);
             peer = relay != null ? relay : inGroup(Groups.ORACLE, call.rotation);
         } else {
             peer = call.rotation == 0 && lastHeard != null && peers.usable(lastHeard) ? lastHeard : null;

@@ -7,6 +7,14 @@ public interface Transport {
     /** Connects first if need be. A failure is reported later, to {@link Engine#disconnected}. */
     void send(String address, Frame frame);
 
+    /** As {@link #send}, but the frame does not queue behind what that has sent. A failure is not reported. */
+    default void sendAside(String address, Frame frame) {
+        send(address, frame);
+    }
+
+    /** Nothing answers there. If the name has other addresses, the next frame goes to another. */
+    default void passOver(String address) {}
+
     /** The connection is no longer wanted. */
     void close(String address);
 

@@ -46,6 +46,8 @@ final class Script implements Transport {
     final Engine engine;
     final Set<Integer> paused = new HashSet<>();
     final List<String> closed = new ArrayList<>();
+    final List<String> passedOver = new ArrayList<>();
+    final List<Sent> sentAside = new ArrayList<>();
     int buckets = 1;
     long cluster = 7;
     long now;
@@ -86,6 +88,17 @@ final class Script implements Transport {
     @Override
     public void send(String address, Frame frame) {
         frame.getRequestsList().forEach(request -> arriving.add(new Sent(Integer.parseInt(address), request)));
+    }
+
+    @Override
+    public void sendAside(String address, Frame frame) {
+        frame.getRequestsList().forEach(request -> sentAside.add(new Sent(Integer.parseInt(address), request)));
+        send(address, frame);
+    }
+
+    @Override
+    public void passOver(String address) {
+        passedOver.add(address);
     }
 
     @Override
