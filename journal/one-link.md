@@ -12,6 +12,11 @@ A link is broken from when a forward on it gets no answer, until a ping is answe
 
 A node with no replica remembers, for each group, the last replica that was no help, and begins after it. That the table calls a node down only orders these choices.
 
+## Reports
+
+A node whose reports get no answer from the control group's leader asks other nodes to pass them on, and keeps to the first that brings an answer back. Every 5 s it also tries the direct way.
+So it stays up in the table, and its splits, moves, sweeps and clean-up go on.
+
 ## Cost
 
 A request that goes round takes two forwards instead of one. If its bucket has also just split, it is refused and sent again. Requests wait up to about 2 s after the cut before they go round.

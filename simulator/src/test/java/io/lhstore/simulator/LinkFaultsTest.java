@@ -5,8 +5,11 @@ import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.KeyName;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
@@ -138,6 +141,44 @@ class LinkFaultsTest extends Script {
         }
         soon("a timestamp comes", on(someone, someone.engine::timestamp));
         soon("a write commits", write(someone, "2", "a/"));
+    }
+
+    @Test
+    void theFileGrowsWhileALeaderOfBucketsDoesNotReachTheControlGroups() {
+        controlNodes = 3;
+        start(3, 1);
+        Host splitter = leader(0);
+        cut(splitter.port(), leader(Groups.CONTROL).port());
+        cut(leader(Groups.CONTROL).port(), splitter.port());
+        seconds(5);
+
+        growTo(4);
+        assertThat(cluster.member(splitter).orElseThrow().getState()).isEqualTo(Member.State.UP);
+
+        mend();
+        seconds(6);
+        Hold<PeerMessage> detours =
+                hold(PeerMessage.class, message -> message.getReport().getVia() != 0);
+        seconds(2);
+        assertThat(detours.hasCaught()).as("reports still go round").isFalse();
+    }
+
+    @Test
+    void aNodeThatReceivesNoLargeFrameIsReplacedUntilItDoes() {
+        controlNodes = 3;
+        start(4, 1);
+        Host deaf = followers(0).getFirst();
+        Wires.Tap narrow = (from, to, frame) ->
+                to.equals(deaf.port()) && frame.getSerializedSize() > 1500 ? frame.toBuilder().clearRaft().clearPeer().clearRequests().clearResponses().build() : frame;
+        cluster.wires.tap(narrow);
+        put("a/", ".".repeat(5000));
+        seconds(60);
+        List<Integer> holders = cluster.layout.replicas(0);
+
+        cluster.wires.untap(narrow);
+        assertThat(holders).hasSize(3).doesNotContain(id(deaf));
+        seconds(3);
+        assertThat(cluster.member(deaf).orElseThrow().getState()).isEqualTo(Member.State.UP);
     }
 
     private Request coordinatedCommit(List<String> keys) {

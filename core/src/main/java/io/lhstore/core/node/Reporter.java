@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** The node's exchange with the control group: reports go up, and the table comes down. */
 final class Reporter {
     private static final int HORIZON_LEVEL = 4;
+    private static final int PASSING_LEVEL = 4;
 
     /** Every fact is repeated once in this many reports, in case one was lost. */
     private static final int ROTATION = 25;
@@ -50,6 +51,7 @@ final class Reporter {
     private final Router router;
     private final Sweeper sweeper;
     private final Probes probes;
+    private final Hearing hearing;
     private final Period period;
     private final Map<Integer, GroupFact> told = new HashMap<>();
     private long controlTerm;
@@ -57,6 +59,9 @@ final class Reporter {
     private int reports;
     private int unanswered;
     private boolean oracleSilent;
+
+    /** The node that passes this one's reports on, or 0 while the leader answers them directly. */
+    private int via;
 
     Reporter(
             Context context,
@@ -72,6 +77,7 @@ final class Reporter {
         this.router = router;
         this.sweeper = sweeper;
         probes = new Probes(context, replicas);
+        hearing = new Hearing(context);
         period = context.every(Setting.REPORT_MILLIS);
     }
 
@@ -92,12 +98,24 @@ final class Reporter {
         int leader = directory.leaderOf(Groups.CONTROL);
         if (++unanswered > PATIENCE) {
             context.peers.suspect(leader, context.now());
-            askAnybody(report);
+            via = 0;
+            askAnybody(toPassOn(report));
         }
-        deliver(leader, report);
+        if (via == 0 || reports % ROTATION == 0) {
+            deliver(leader, report);
+        }
+        if (via != 0) {
+            deliver(via, toPassOn(report));
+        }
         if (control() != null && reports % ROTATION == 0) {
             membership.inviteSilentMember();
         }
+    }
+
+    private Report toPassOn(Report report) {
+        return report.toBuilder()
+                .setPassOn(context.layout.featureLevel() >= PASSING_LEVEL)
+                .build();
     }
 
     /** A slow node's next report may be long in coming, and every transaction waits meanwhile. */
@@ -140,8 +158,10 @@ final class Reporter {
 
     void onReport(Report report) {
         ControlService control = control();
-        if (control != null) {
+        if (control != null && !report.getDeaf()) {
             control.onReport(report);
+        } else if (control == null && report.getPassOn()) {
+            passOn(report);
         }
         if (report.getMember().getId() == 0) {
             return;
@@ -152,6 +172,12 @@ final class Reporter {
                 .setTerm(control == null ? 0 : control.id())
                 .setOracleSilent(control != null && control.isOracleSilent())
                 .setOldestView(control == null ? 0 : control.oldestView());
+        if (report.getVia() != 0) {
+            // The node that passed it on has answered with the table.
+            send(report.getVia(), directive.setVia(report.getVia()).setReporter(report.getMember().getId()).build());
+            return;
+        }
+        Hearing.answer(report, directive);
         Layout layout = control == null ? context.layout : control.layout();
         Table table = layout.version() > report.getTableVersion()
                 ? membership.tables.offer(
@@ -169,6 +195,18 @@ final class Reporter {
         }
     }
 
+    private void passOn(Report report) {
+        int leader = directory.leaderOf(Groups.CONTROL);
+        int reporter = report.getMember().getId();
+        if (leader != context.self() && leader != reporter && reporter != context.self()) {
+            deliver(leader, report.toBuilder().clearPassOn().setVia(context.self()).build());
+        }
+    }
+
+    private void send(int node, Directive directive) {
+        context.outbox.send(node, PeerMessage.newBuilder().setDirective(directive).build());
+    }
+
     private void direct(Member node, Directive.Builder directive) {
         if (node.getId() == context.self()) {
             onDirective(directive.build());
@@ -180,9 +218,20 @@ final class Reporter {
     }
 
     void onDirective(Directive directive) {
+        if (directive.getVia() == context.self()) {
+            send(directive.getReporter(), directive);
+            return;
+        }
+        hearing.hear(directive);
         directory.learn(Groups.CONTROL, directive.getLeader());
         context.peers.hearOldestView(directive.getOldestView());
         if (directive.getTerm() != 0) {
+            if (directive.getVia() == 0) {
+                via = 0;
+            } else if (unanswered > PATIENCE) {
+                via = directive.getVia();
+                told.clear();
+            }
             unanswered = 0;
             oracleSilent = directive.getOracleSilent();
             if (directive.getTerm() != controlTerm) {
@@ -247,6 +296,7 @@ final class Reporter {
             }
         }
         sweeper.report(report);
+        hearing.addTo(report);
         return report.build();
     }
 

@@ -1,0 +1,50 @@
+package io.lhstore.core.node;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.runtime.Basics;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.wire.Directive;
+import io.lhstore.protocol.wire.Report;
+
+/** Whether large packets reach this node. If none does, it can keep no replica, however well its own reports arrive. */
+final class Hearing {
+    private static final int FEATURE_LEVEL = 4;
+
+    /** More than fits in a jumbo frame. */
+    private static final ByteString PADDING = ByteString.copyFrom(new byte[9100]);
+
+    /** Both in reports, so that a pause of this process counts for nothing. */
+    private static final int REST = 25;
+
+    private static final int ASK_EVERY = 5;
+
+    private final Basics context;
+    private final long patience;
+    private long reportsSinceHeard;
+
+    Hearing(Basics context) {
+        this.context = context;
+        patience = Math.max(
+                REST, context.settings.get(Setting.DOWN_MILLIS) / context.settings.get(Setting.REPORT_MILLIS));
+    }
+
+    void addTo(Report.Builder report) {
+        if (context.layout.featureLevel() >= FEATURE_LEVEL) {
+            long overdue = ++reportsSinceHeard - REST;
+            boolean deaf = overdue > patience;
+            report.setDeaf(deaf).setWantsPadding(deaf || (overdue >= 0 && overdue % ASK_EVERY == 0));
+        }
+    }
+
+    static void answer(Report report, Directive.Builder directive) {
+        if (report.getWantsPadding()) {
+            directive.setPadding(PADDING);
+        }
+    }
+
+    void hear(Directive directive) {
+        if (!directive.getPadding().isEmpty()) {
+            reportsSinceHeard = 0;
+        }
+    }
+}
