@@ -168,8 +168,14 @@ class LinkFaultsTest extends Script {
         controlNodes = 3;
         start(4, 1);
         Host deaf = followers(0).getFirst();
-        Wires.Tap narrow = (from, to, frame) ->
-                to.equals(deaf.port()) && frame.getSerializedSize() > 1500 ? frame.toBuilder().clearRaft().clearPeer().clearRequests().clearResponses().build() : frame;
+        Wires.Tap narrow = (from, to, frame) -> to.equals(deaf.port()) && frame.getSerializedSize() > 1500
+                ? frame.toBuilder()
+                        .clearRaft()
+                        .clearPeer()
+                        .clearRequests()
+                        .clearResponses()
+                        .build()
+                : frame;
         cluster.wires.tap(narrow);
         put("a/", ".".repeat(5000));
         seconds(60);

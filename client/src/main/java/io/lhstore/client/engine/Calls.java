@@ -324,10 +324,12 @@ final class Calls {
     }
 
     private void checkOn(Call call, Peer peer) {
-        long waited = timers.now() - Math.max(call.sentAt + call.bytes / Peers.SLOWEST_BYTES_PER_MILLI, peer.streamedAt);
+        long waited =
+                timers.now() - Math.max(call.sentAt + call.bytes / Peers.SLOWEST_BYTES_PER_MILLI, peer.streamedAt);
         if (peer.suspect && waited >= HELD_MILLIS && !router.choose(call).suspect) {
             leaveSuspect(call, peer, true);
-        } else if (waited >= LOST_MILLIS + peers.lag.allowanceMillis() + peer.waitingBytes / Peers.SLOWEST_BYTES_PER_MILLI) {
+        } else if (waited
+                >= LOST_MILLIS + peers.lag.allowanceMillis() + peer.waitingBytes / Peers.SLOWEST_BYTES_PER_MILLI) {
             call.rotation++;
             retry(call, true);
         }

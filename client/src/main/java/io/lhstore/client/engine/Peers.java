@@ -170,7 +170,10 @@ final class Peers {
         }
         tally.frames++;
         tally.requests += end - first;
-        return Frame.newBuilder().setCluster(cluster).addAllRequests(requests.subList(first, end)).build();
+        return Frame.newBuilder()
+                .setCluster(cluster)
+                .addAllRequests(requests.subList(first, end))
+                .build();
     }
 
     void heard(Peer peer) {

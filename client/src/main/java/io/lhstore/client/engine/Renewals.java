@@ -67,7 +67,10 @@ final class Renewals {
     /** A node may hold a request for longer than a renewal lasts, so the next one takes over the search for the leader. */
     private void follow(Owner owner, Request.Builder renewal) {
         Call call = new Call(
-                renewal, timers.now() + 2 * Limits.LOCK_RENEWAL_MILLIS, response -> owner.unanswered = 0, failure -> {});
+                renewal,
+                timers.now() + 2 * Limits.LOCK_RENEWAL_MILLIS,
+                response -> owner.unanswered = 0,
+                failure -> {});
         call.rotation = owner.unanswered++;
         call.doubtsLeader = call.rotation > 0;
         calls.start(call);

@@ -109,7 +109,9 @@ final class Router {
                 || (call.request.hasCoordinate() && !call.request.getKey().isEmpty())) {
             int bucket = Lh.address(Keys.hash(call.request.getKey()), image);
             call.request.setBucket(bucket);
-            peer = call.doubtsLeader ? firstUsable(layout.replicas(bucket), call.rotation) : inGroup(bucket, call.rotation);
+            peer = call.doubtsLeader
+                    ? firstUsable(layout.replicas(bucket), call.rotation)
+                    : inGroup(bucket, call.rotation);
         } else if (call.request.hasTimestamps()) {
             boolean skips = call.rotation % SKIP_RELAYS_EVERY == SKIP_RELAYS_EVERY - 1;
             Peer relay = skips ? null : firstUsable(relays, spread + call.rotation);

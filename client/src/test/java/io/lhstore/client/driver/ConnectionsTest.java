@@ -20,7 +20,7 @@ class ConnectionsTest {
 
     @Test
     void whatIsSentAsideHasAConnectionOfItsOwnWhichClosesWithTheFirst() throws IOException {
-        try (ServerSocket node = new ServerSocket(0, 2, InetAddress.getByName("127.0.0.1"))) {
+        try (ServerSocket node = new ServerSocket(0, 2, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}))) {
             node.setSoTimeout(PATIENCE_MILLIS);
             String address = "127.0.0.1:" + node.getLocalPort();
             loop.atEndOfTurn(() -> connections.send(address, frame("data")));

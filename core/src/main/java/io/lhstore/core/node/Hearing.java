@@ -24,8 +24,8 @@ final class Hearing {
 
     Hearing(Basics context) {
         this.context = context;
-        patience = Math.max(
-                REST, context.settings.get(Setting.DOWN_MILLIS) / context.settings.get(Setting.REPORT_MILLIS));
+        patience =
+                Math.max(REST, context.settings.get(Setting.DOWN_MILLIS) / context.settings.get(Setting.REPORT_MILLIS));
     }
 
     void addTo(Report.Builder report) {

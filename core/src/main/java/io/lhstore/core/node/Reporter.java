@@ -174,7 +174,12 @@ final class Reporter {
                 .setOldestView(control == null ? 0 : control.oldestView());
         if (report.getVia() != 0) {
             // The node that passed it on has answered with the table.
-            send(report.getVia(), directive.setVia(report.getVia()).setReporter(report.getMember().getId()).build());
+            send(
+                    report.getVia(),
+                    directive
+                            .setVia(report.getVia())
+                            .setReporter(report.getMember().getId())
+                            .build());
             return;
         }
         Hearing.answer(report, directive);
@@ -199,12 +204,15 @@ final class Reporter {
         int leader = directory.leaderOf(Groups.CONTROL);
         int reporter = report.getMember().getId();
         if (leader != context.self() && leader != reporter && reporter != context.self()) {
-            deliver(leader, report.toBuilder().clearPassOn().setVia(context.self()).build());
+            deliver(
+                    leader,
+                    report.toBuilder().clearPassOn().setVia(context.self()).build());
         }
     }
 
     private void send(int node, Directive directive) {
-        context.outbox.send(node, PeerMessage.newBuilder().setDirective(directive).build());
+        context.outbox.send(
+                node, PeerMessage.newBuilder().setDirective(directive).build());
     }
 
     private void direct(Member node, Directive.Builder directive) {
