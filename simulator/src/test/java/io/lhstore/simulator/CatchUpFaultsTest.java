@@ -5,6 +5,7 @@ import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.simulator.world.Host;
 import java.util.function.LongSupplier;
@@ -113,6 +114,27 @@ class CatchUpFaultsTest extends Script {
         awaitRest();
 
         assertThat(counter("snapshots_installed")).isPositive().isEqualTo(snapshots);
+    }
+
+    @Test
+    void aNodeSaysThatItHasNoCopyUntilItsSnapshotIsWhole() {
+        settings = settings.with(Setting.TAIL_DISK_BYTES, 30_000);
+        start(3, 1);
+        Host away = followers(0).getFirst();
+        away.crash();
+        overwrite(100);
+        Hold<PeerMessage> rows = hold(
+                PeerMessage.class,
+                message -> message.hasSnapshotPart()
+                        && !message.getSnapshotPart().getRows().isEmpty());
+        away.start();
+        until("it has begun to take the snapshot", rows::hasCaught);
+
+        assertThat(away.inspect().getCondition().getCopyingMap()).containsOnlyKeys(0);
+
+        rows.release();
+        awaitRest();
+        assertThat(away.inspect().getCondition().getCopyingMap()).isEmpty();
     }
 
     private void assertOneSnapshotAfter(Runnable absence) {

@@ -262,6 +262,7 @@ public final class Admin {
             return Optional.of(name + "answers, but the control group does not hear from it.");
         }
         boolean behind = info.getRefilling()
+                || info.getCondition().getCopyingCount() > 0
                 || info.getReplicasList().stream().anyMatch(replica -> !replica.getProven() || replica.getLeader() == 0)
                 || survey.infos().stream()
                         .flatMap(other -> other.getReplicasList().stream())

@@ -191,7 +191,7 @@ final class Diagnosis {
             placement.getReplicasList().forEach(id -> placedBuckets.merge(id, 1, Integer::sum));
         }
         if (!stopping.isEmpty()) {
-            examineStop(group, leader, voters, soundVoters);
+            examineStop(placement, leader, voters, soundVoters);
         }
         if (leader == 0) {
             leaderless++;
@@ -208,7 +208,11 @@ final class Diagnosis {
         }
     }
 
-    private void examineStop(int group, int leader, List<Integer> voters, List<Integer> sound) {
+    private void examineStop(Placement placement, int leader, List<Integer> voters, List<Integer> sound) {
+        int group = placement.getGroup();
+        long arrivalsAway = placement.getTargetList().stream()
+                .filter(id -> !voters.contains(id) && stopping.contains(id))
+                .count();
         List<Integer> left = sound.stream().filter(id -> !stopping.contains(id)).toList();
         List<Integer> missing = voters.stream()
                 .filter(id -> !left.contains(id) && !stopping.contains(id))
@@ -221,6 +225,9 @@ final class Diagnosis {
                             : "no majority, since " + nodes(missing)
                                     + " can't count: down, catching up or with a bad disk.",
                     group);
+        } else if (left.size() - arrivalsAway <= voters.size() / 2) {
+            // Each may become a voter at any moment, and take the place of one that is left.
+            note(objections, "no majority without these nodes once its move has gone on.", group);
         } else if (leader == 0) {
             note(objections, "no leader just now.", group);
         }
@@ -278,13 +285,22 @@ final class Diagnosis {
 
     private boolean isUnproven(int group, int node) {
         NodeInfo.Replica replica = reported.get(new ReplicaOf(group, node));
-        return replica != null && !replica.getProven();
+        NodeInfo info = survey.info(node);
+        return replica != null
+                ? !replica.getProven()
+                : info != null && !info.getCondition().getCopyingOrDefault(group, true);
     }
 
-    /** It is up, and has nothing of the group: its disk was replaced, or it was in the middle of a snapshot. */
+    private boolean isCopying(int group, int node) {
+        NodeInfo info = survey.info(node);
+        return info != null && info.getCondition().containsCopying(group);
+    }
+
+    /** It is up, and has nothing of the group: its disk was replaced, or it is too old to say that it takes a snapshot. */
     private boolean isBlank(int group, int node) {
         return survey.info(node) != null
                 && survey.asked().getAllReplicas()
+                && !isCopying(group, node)
                 && !reported.containsKey(new ReplicaOf(group, node));
     }
 
@@ -318,10 +334,15 @@ final class Diagnosis {
         List<Integer> blank = voters.stream()
                 .filter(id -> isBlank(group, id) || emptied.contains(id))
                 .toList();
-        if (up - emptied.size() > majority || down.isEmpty() || (blank.isEmpty() && unproven.isEmpty())) {
-            return "electing a leader. If this lasts, check the disks and the network between the nodes.";
+        List<Integer> doubted =
+                unproven.stream().filter(id -> !blank.contains(id)).toList();
+        if (up - emptied.size() > majority || down.isEmpty() || (blank.isEmpty() && doubted.isEmpty())) {
+            List<Integer> copying =
+                    voters.stream().filter(id -> isCopying(group, id)).toList();
+            return (copying.isEmpty() ? "electing a leader" : "waiting for a snapshot to reach " + nodes(copying))
+                    + ". If this lasts, check the disks and the network between the nodes.";
         }
-        if (!blank.isEmpty()) {
+        if (up - blank.size() < majority || doubted.isEmpty()) {
             return "waiting under the restart rule: " + nodes(blank) + " came back empty or needs a snapshot, so "
                     + nodes(down) + " may have the only copy of some commits. Start " + nodes(down)
                     + ", and keep that disk." + IF_GONE;
@@ -329,11 +350,11 @@ final class Diagnosis {
         boolean givenUp = down.stream()
                 .map(layout::member)
                 .allMatch(member -> member == null || member.getState() == Member.State.REMOVED);
-        return "waiting under the restart rule: " + nodes(unproven) + " restarted without " + nodes(down)
+        return "waiting under the restart rule: " + nodes(doubted) + " restarted without " + nodes(down)
                 + ", and a restarted disk could be an old copy. "
                 + (givenUp ? "Only" : "Start " + nodes(down) + "; or, only")
                 + " if the restarted disk is surely current, run "
-                + unproven.stream().map(id -> "`lhstore node trust " + id + "`").collect(Collectors.joining(" and "))
+                + doubted.stream().map(id -> "`lhstore node trust " + id + "`").collect(Collectors.joining(" and "))
                 + ".";
     }
 

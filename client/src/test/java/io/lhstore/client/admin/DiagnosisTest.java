@@ -202,6 +202,54 @@ class DiagnosisTest {
     }
 
     @Test
+    void aReplicaThatTakesASnapshotBesideADownNodeMayBeTrusted() {
+        nodes.remove(3);
+        nodes.get(4).getConditionBuilder().putCopying(0, false);
+        nodes.get(5).addReplicas(NodeInfo.Replica.newBuilder().setProven(true));
+
+        assertThat(status().problems().get(0)).contains("Start node 3", "node trust 4");
+
+        nodes.get(4).getConditionBuilder().putCopying(0, true);
+
+        assertThat(status().problems().get(0)).startsWith("bucket 0: waiting for a snapshot to reach node 4");
+    }
+
+    @Test
+    void ofFiveReplicasTheIntactMajorityMayBeTrustedAndTheEmptyDiskNot() {
+        nodes.remove(1);
+        nodes.get(2).setRefilling(true).addEmptied(Groups.CONTROL);
+        for (int id = 2; id <= 5; id++) {
+            nodes.get(id).addReplicas(NodeInfo.Replica.newBuilder().setGroup(Groups.CONTROL));
+        }
+
+        assertThat(status().problems())
+                .filteredOn(problem -> problem.startsWith(Groups.name(Groups.CONTROL)))
+                .singleElement()
+                .asString()
+                .contains("node trust 3", "node trust 4", "node trust 5")
+                .doesNotContain("node trust 2");
+    }
+
+    @Test
+    void bothEndsOfAMoveMayNotStopTogether() {
+        Placement moving = layout.placement(0).toBuilder()
+                .setVersion(2)
+                .addAllTarget(List.of(1, 4, 5))
+                .build();
+        layout.apply(
+                layout.since(1).toBuilder().setVersion(2).addPlacements(moving).build());
+
+        assertThat(Diagnosis.reasonsNotToStop(survey(), List.of(1))).isEmpty();
+        assertThat(Diagnosis.reasonsNotToStop(survey(), List.of(3))).isEmpty();
+        for (int other : List.of(3, 4)) {
+            assertThat(Diagnosis.reasonsNotToStop(survey(), List.of(1, other)))
+                    .singleElement()
+                    .asString()
+                    .contains("move");
+        }
+    }
+
+    @Test
     void aLostMajorityIsNamedAndNothingIsSaidToNeedNoAction() {
         nodes.get(3).clearLeads().setRefilling(true).addEmptied(0);
         nodes.get(4).setRefilling(true).addEmptied(0).addReplicas(NodeInfo.Replica.getDefaultInstance());

@@ -24,6 +24,10 @@ final class Inspection {
             }
             Machine machine = replica.machine();
             if (machine == null) {
+                if (replica.isHome() && !replica.raft().isEmptied()) {
+                    info.getConditionBuilder()
+                            .putCopying(replica.group(), replica.raft().isProven());
+                }
                 continue;
             }
             Leader leader = replica.raft().leading();

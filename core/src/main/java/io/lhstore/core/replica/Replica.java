@@ -86,6 +86,11 @@ public final class Replica {
         return group;
     }
 
+    /** Whether the table counts it among the group's voters. */
+    public boolean isHome() {
+        return replicas.mover.isHome(group);
+    }
+
     public Raft raft() {
         return raft;
     }

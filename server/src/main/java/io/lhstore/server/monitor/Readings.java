@@ -41,9 +41,10 @@ public record Readings(NodeInfo node, Map<String, Long> figures) {
     }
 
     long unproven() {
-        return node.getReplicasList().stream()
-                .filter(replica -> !replica.getProven())
-                .count();
+        return node.getCondition().getCopyingCount()
+                + node.getReplicasList().stream()
+                        .filter(replica -> !replica.getProven())
+                        .count();
     }
 
     long leaderless() {
