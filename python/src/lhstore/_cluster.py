@@ -17,7 +17,7 @@ from lhstore._snapshots import REPORT_SECONDS, OpenSnapshots
 
 _PATIENCE_SECONDS = 1.5
 _SPREAD_SECONDS = 60.0
-_LONGEST_MILLIS = 30_000
+_LONGEST_MILLIS = 600_000
 #: Of the time that is left. The rest is for learning the outcome.
 _COMMIT_SHARE = 0.8
 #: Of the time that is left. The rest is for the coordinator's answer to arrive.

@@ -33,6 +33,7 @@ public final class Engine {
     final Renewals renewals;
     final BusyNodes busyNodes;
     final Delegation delegation = new Delegation(this);
+    final LargeCommits largeCommits = new LargeCommits(timers);
     final Admission admission;
     /** For the reads of snapshots, call by call, since a snapshot may stay open for hours. */
     final Admission readAdmission;
@@ -88,6 +89,7 @@ public final class Engine {
     public void flush() {
         admission.admit();
         readAdmission.admit();
+        largeCommits.admit();
         oracle.flush();
         calls.flush();
     }
@@ -199,6 +201,7 @@ public final class Engine {
     public CompletableFuture<Void> close() {
         admission.close();
         readAdmission.close();
+        largeCommits.close();
         oracle.close();
         CompletableFuture<Void> delivered = calls.close();
         busyNodes.close();

@@ -34,6 +34,9 @@ public final class EngineCoordinator implements Coordinator {
     private static final String NODE = "the coordinator";
     private static final int LONGEST_MILLIS = 30_000;
 
+    /** A commit that runs out of time is rolled back, and a large one may need all of its client's timeout. */
+    private static final int LONGEST_COMMIT_MILLIS = 600_000;
+
     /** The objects that a key and its value need here. */
     private static final int KEY_OVERHEAD_BYTES = 112;
 
@@ -126,7 +129,8 @@ public final class EngineCoordinator implements Coordinator {
     /** Completes when the request's memory is free again. */
     private CompletableFuture<?> take(Coordinate order, long start, Consumer<Response.Builder> answer) {
         int millis = order.getTimeoutMillis();
-        long deadline = engine.timers.now() + (millis > 0 && millis < LONGEST_MILLIS ? millis : LONGEST_MILLIS);
+        int longest = order.hasCommit() ? LONGEST_COMMIT_MILLIS : LONGEST_MILLIS;
+        long deadline = engine.timers.now() + (millis > 0 ? Math.min(millis, longest) : LONGEST_MILLIS);
         if (order.hasCommit()) {
             return commit(order, start, deadline, answer);
         }

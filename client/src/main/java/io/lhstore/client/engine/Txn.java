@@ -276,10 +276,14 @@ public final class Txn {
             return CompletableFuture.failedFuture(Commit.conflictOn(doomed));
         }
         var arranged = contended.isEmpty() ? Delegation.arrange(writes, delegated) : null;
-        commit = arranged == null
+        Commit made = arranged == null
                 ? Commit.of(engine, timestamp, writes, turns, deadline)
                 : Commit.shared(engine, timestamp, arranged, turns, deadline);
-        return steps.apply(commit);
+        commit = made;
+        // Others wait for the holder of a turn, which so keeps them apart already.
+        return turns.ticketFor(made.handle().primary()) != 0
+                ? steps.apply(made)
+                : engine.largeCommits.run(made, writes, deadline, () -> steps.apply(made));
     }
 
     private void ended(@Nullable Throwable failure) {

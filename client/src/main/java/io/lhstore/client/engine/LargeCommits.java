@@ -1,0 +1,98 @@
+package io.lhstore.client.engine;
+
+import io.lhstore.client.UnavailableException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Bounds the bytes of the large commits in progress. The others wait here in order, with no lock. Sent all at once, they
+ * would be refused and sent again until none got through in time. Small commits never wait.
+ */
+final class LargeCommits {
+    private static final int LARGE_BYTES = 1 << 20;
+
+    /** A commit that is larger still goes alone. */
+    private static final int WINDOW_BYTES = 24 << 20;
+
+    /** About what a lock takes on a node beside its key and value. */
+    private static final int LOCK_BYTES = 320;
+
+    /** A commit that is slower than these allow may be waiting for a lost bucket, and holds up no others any more. */
+    private static final int PATIENCE_MILLIS = 1000;
+
+    private static final int SLOWEST_BYTES_PER_MILLI = 4000;
+
+    private static final int CHECK_MILLIS = 100;
+
+    private static final class Entry {
+        final CompletableFuture<Void> admitted = new CompletableFuture<>();
+        final long bytes;
+        final long deadline;
+        long countsUntil;
+
+        Entry(long bytes, long deadline) {
+            this.bytes = bytes;
+            this.deadline = deadline;
+        }
+    }
+
+    private final Timers timers;
+    private final Timers.Chore expiry;
+    private final Queue<Entry> waiting = new ArrayDeque<>();
+    private final List<Entry> running = new ArrayList<>();
+
+    LargeCommits(Timers timers) {
+        this.timers = timers;
+        expiry = timers.chore(CHECK_MILLIS, this::expire);
+    }
+
+    /** Takes the steps once there is room. The commit counts until it has cleaned up its locks. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    CompletableFuture<Long> run(Commit commit, Writes writes, long deadline, Supplier<CompletableFuture<Long>> steps) {
+        long bytes = writes.bytes() + (long) LOCK_BYTES * commit.keys();
+        if (bytes < LARGE_BYTES) {
+            return steps.get();
+        }
+        Entry entry = new Entry(bytes, deadline);
+        waiting.add(entry);
+        expiry.wake();
+        return entry.admitted
+                .thenCompose(admitted -> steps.get())
+                .whenComplete((timestamp, failure) -> commit.cleanedUp().thenRun(() -> running.remove(entry)));
+    }
+
+    void admit() {
+        while (!waiting.isEmpty() && hasRoom(waiting.element().bytes)) {
+            Entry next = waiting.remove();
+            next.countsUntil = timers.now() + PATIENCE_MILLIS + next.bytes / SLOWEST_BYTES_PER_MILLI;
+            running.add(next);
+            next.admitted.complete(null);
+        }
+    }
+
+    void close() {
+        while (!waiting.isEmpty()) {
+            waiting.remove().admitted.completeExceptionally(Calls.closedError());
+        }
+    }
+
+    private boolean hasRoom(long bytes) {
+        running.removeIf(entry -> entry.countsUntil <= timers.now());
+        return running.isEmpty()
+                || running.stream().mapToLong(entry -> entry.bytes).sum() + bytes <= WINDOW_BYTES;
+    }
+
+    private boolean expire() {
+        for (Entry entry : List.copyOf(waiting)) {
+            if (entry.deadline <= timers.now() && waiting.remove(entry)) {
+                entry.admitted.completeExceptionally(
+                        new UnavailableException("timed out: it waited for this store's earlier large commits"));
+            }
+        }
+        return !waiting.isEmpty();
+    }
+}
