@@ -29,7 +29,8 @@ A node remembers the parts that it has done beyond the position, and reports eac
 The control group moves on only by a part that begins exactly at the position. So the parts that it takes divide the hash space, and a dry run's count has
 each key once, whoever did what twice. A real run is counted by the nodes' own totals, since a part that is done again finds its keys gone.
 
-The price is that a crash or a new leader repeats buckets beyond the position. A bucket without a quorum holds the position back, and with it a rule's next pass.
+The price is that a crash or a new leader repeats buckets beyond the position. A bucket without a quorum holds the position back.
+[Tallies](bugs/sweep-count-after-crash.md) have since made the count exact, and [laps](bugs/lost-bucket-stops-expiry.md) keep a rule going meanwhile.
 
 ## Keys that are written meanwhile
 

@@ -18,7 +18,7 @@ Each bucket's report has its horizon, and whether it is closed. `Horizons` adds 
 checked when it is submitted, and again before its first step, for which a new leader waits until it has heard the buckets or counts them as down.
 A first pass that only reads lost: it doubles the time, and one bucket without a quorum would hold up all others.
 
-A bucket that is rebuilt after a rewind has begun still fails it midway. Its history was there when the first keys were changed.
+For a bucket that is rebuilt after a rewind has begun, see [another fix](rewind-meets-rebuilt-bucket.md).
 
 ## Test
 

@@ -1,4 +1,4 @@
-# Keys that a finished sweep deleted come back after a recovery
+# Keys that a finished sweep deleted came back after a recovery
 
 ## Found by
 
@@ -6,22 +6,33 @@ A model, in the manual's caveats of 0.3.0.
 
 ## How it showed
 
-A survivor that was down during a `delete` has the keys, and so has a backup from before it. The report did not mention sweeps.
+A survivor that was down during a `delete` has the keys, and so has a backup from before it. A first change only made the report name the sweeps.
 
 ## Cause
 
-A sweep's deletions are writes, and are lost with the other writes of the period in doubt.
+A sweep's deletions are writes, and were lost with the other writes of the period in doubt. But the control group still knows what they were.
 
 ## Fix
 
-The keys still come back, and the report now names each recorded sweep whose lease reaches into that period, as a command to run again.
-Running it again unasked lost. After a refill, keys count as written at the refill, so the old sweep would spare them and a new one would take new keys too.
-And a later write that is also lost may have been meant to keep a key. The table has only the last few sweeps that ended, so the report warns of the others in general.
+A deletion takes only keys that were last written before its timestamp, so it can be repeated at that timestamp without taking a new key.
+The recovery's plan lists the finished deletions that reach into the period in doubt. A rebuilt bucket hides their keys from its first answer on, and the control group runs each again, four at a time.
+To repeat them without hiding lost: the keys would be readable for as long as a pass takes.
+
+Refilled keys all count as new, so there the bucket leaves them out as it loads: every key in a backup is older than a deletion that began after it. The restore's count of keys includes them.
+
+It leaves out what it can't know to be wanted, and the report names those as before:
+
+| case | why |
+|---|---|
+| A rewind may have brought the keys back | The survivor or the backup may have the only right values. |
+| The control group is lost too | It may have forgotten such a rewind, and has lost its archive. |
+| The backup was taken during the deletion | A full backup has no commit timestamps, so a key that the deletion spared looks like one that it had yet to reach. |
+| Expiry rules | One that runs deletes a survivor's keys again. Refilled keys count as new, as restored ones do. |
 
 ## Test
 
-`ForgottenOrdersFaultsTest.theReportNamesTheFinishedSweepsThatASurvivorMayLack` found none named without the fix.
+`LostSweepsFaultsTest`: without the fix, the survivor and the refill had all the keys. `aDeletionThatWasRewoundIsNotRepeated` guards the exception, and the case of a lost control group is expected to fail.
 
 ## Cost
 
-A new field of the plan, `undone`.
+From feature level 4: `RecoveryPlan.deletions`, `RestorePlan.deletions` and `SweepTask.again`. Each repeated deletion passes over all keys. Reads of a rebuilt bucket compare their key with those prefixes for good. Not measured.

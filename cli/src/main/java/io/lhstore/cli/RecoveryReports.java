@@ -56,9 +56,10 @@ final class RecoveryReports {
         if (done.losses().stream().anyMatch(loss -> Groups.isBucket(loss.group()))) {
             System.out.println("any observer may have lost pending notifications: see `lhstore observers backfill`");
             System.out.println(
-                    "keys that a sweep deleted or rewound are back as they were, if that was in the period in"
-                            + " doubt or after the backup that fills their bucket: run it again if it is still wanted");
+                    "a sweep is undone in a lost bucket if it ran in the period in doubt, or after the backup that"
+                            + " fills it, except for the deletions that the cluster repeats: run it again if it is still wanted");
         }
+        done.repeatedDeletions().forEach(sweep -> System.out.println("repeated by the cluster: lhstore " + sweep));
         done.undoneSweeps().forEach(sweep -> System.out.println("may be partly undone: lhstore " + sweep));
         done.stoppedSweeps()
                 .forEach(sweep -> System.out.println("stopped, so run it again if it is wanted: lhstore " + sweep));

@@ -8,6 +8,7 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -69,6 +70,18 @@ public final class LoadPage {
             next++;
         }
         return next;
+    }
+
+    /** The page without the entries whose keys pass the test. */
+    public static ByteString without(ByteString page, Predicate<ByteString> test) {
+        List<ByteString> kept = new ArrayList<>();
+        LoadPage entry = new LoadPage(page);
+        for (int from = 0; entry.next(); from = entry.in.getTotalBytesRead()) {
+            if (!test.test(entry.key)) {
+                kept.add(page.substring(from, entry.in.getTotalBytesRead()));
+            }
+        }
+        return ByteString.copyFrom(kept);
     }
 
     /**

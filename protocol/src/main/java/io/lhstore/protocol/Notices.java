@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
  * <ul>
  *   <li>A <em>notice</em> names one observer's notification of one key. A run deletes it, so two runs conflict.
  *   <li>A <em>trigger</em> is a notice followed by a transaction's start, so that two never conflict.
+ *   <li>A <em>tally</em> is the primary of a sweep's transaction, and says how many keys that has: see {@link SweepMarks}.
  *   <li>A {@link Shelved} row is a notification that is not in memory.
  *   <li>Below feature level 4, a <em>page</em> of a bucket's ledger holds a list of those. The ledger is at the bucket's first position, which
  *       no split takes away. A page that holds spilled notifications is also the notice of its own run.
@@ -34,6 +35,7 @@ public final class Notices {
     static final byte SHELVED = 'S';
     private static final byte TRIGGER = 'T';
     private static final byte PAGE = 'L';
+    static final byte TALLY = 'C';
 
     private Notices() {}
 
@@ -104,6 +106,7 @@ public final class Notices {
         return switch (key.byteAt(KIND_AT)) {
             case NOTICE, TRIGGER -> !isInternal(subject(key)) && Keys.isValid(subject(key));
             case PAGE -> key.size() == restAt(key) + Long.BYTES;
+            case TALLY -> key.size() == NAME_AT + SweepMarks.TALLY_BYTES;
             default -> false;
         };
     }
@@ -131,7 +134,7 @@ public final class Notices {
         return NAME_AT + (key.byteAt(KIND_AT + 1) & 0xff);
     }
 
-    private static ByteString encode(long position, byte kind, String observer, ByteString rest) {
+    static ByteString encode(long position, byte kind, String observer, ByteString rest) {
         ByteBuffer key =
                 ByteBuffer.allocate(NAME_AT + observer.length() + rest.size()).putLong(position);
         ROW.copyTo(key);

@@ -10,6 +10,7 @@ import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link RecoveryPlan} implies. The default plan is that of a cluster that was never recovered. */
@@ -67,18 +68,25 @@ public final class RecoveryPlans {
         return next.build();
     }
 
-    /** Nothing of a sweep commits above its lease. One that was stopped or dropped is not wanted again. */
+    /** The cluster's recoveries, oldest first. */
+    public static Stream<RecoveryPlan> all(RecoveryPlan last) {
+        return Stream.concat(last.getEarlierList().stream(), Stream.of(last));
+    }
+
+    /** Whether a bucket that it rebuilds may lack writes of the sweep. Nothing of that commits above its lease. */
+    public static boolean mayLack(RecoveryPlan plan, SweepPlan sweep) {
+        return plan.getGroupsList().stream()
+                .anyMatch(lost -> Groups.isBucket(lost.getGroup())
+                        && Timestamps.millis(sweep.getLease()) > lost.getSinceMillis());
+    }
+
+    /** One that was stopped or dropped is not wanted again. */
     private static List<SweepTask> undone(List<ClusterJob> jobs, RecoveryPlan plan) {
-        long doubt = plan.getGroupsList().stream()
-                .filter(lost -> Groups.isBucket(lost.getGroup()))
-                .mapToLong(LostGroup::getSinceMillis)
-                .min()
-                .orElse(Long.MAX_VALUE);
         return jobs.stream()
                 .filter(job -> job.hasSweep() && job.getState() == ClusterJob.State.DONE)
                 .map(ClusterJob::getSweep)
-                .filter(sweep -> !sweep.getTask().getDryRun() && Timestamps.millis(sweep.getLease()) > doubt)
-                .map(SweepPlan::getTask)
+                .filter(sweep -> !sweep.getTask().getDryRun() && mayLack(plan, sweep))
+                .map(sweep -> sweep.getTask().toBuilder().clearAgain().build())
                 .distinct()
                 .toList();
     }

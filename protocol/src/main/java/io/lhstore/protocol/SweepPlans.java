@@ -1,5 +1,6 @@
 package io.lhstore.protocol;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJobOrBuilder;
 import io.lhstore.protocol.wire.SweepPlan;
@@ -34,6 +35,27 @@ public final class SweepPlans {
     /** Whether a sweep that runs does that task, and is not stopping. */
     public static boolean goesOnWith(SweepPlan running, SweepTask task) {
         return running.getTask().equals(task) && running.getStage() != SweepPlan.Stage.STOPPING;
+    }
+
+    /** Nothing of it has committed above this so far. */
+    public static long end(SweepPlan plan) {
+        return plan.getEnded() != 0 ? plan.getEnded() : plan.getLease();
+    }
+
+    /** Whether it had begun before that snapshot, and may have committed more since. */
+    public static boolean wasUnderWay(SweepPlan plan, long snapshot) {
+        return plan.getTimestamp() != 0 && plan.getTimestamp() < snapshot && snapshot < end(plan);
+    }
+
+    /** Whether the task may change that key. A combiner's queue has additions for any keys, so its prefix must name it. */
+    public static boolean takes(SweepTask task, ByteString key) {
+        int columnAt = Keys.HEADER_BYTES + Keys.rowLength(key);
+        ByteString row = key.substring(Keys.HEADER_BYTES, columnAt);
+        return row.startsWith(task.getRowPrefix())
+                && key.substring(columnAt).startsWith(task.getColumnPrefix())
+                && (!CombinerQueues.includes(row) || CombinerQueues.includes(task.getRowPrefix()))
+                && !Notices.isInternal(key)
+                && !ReservedRows.isStandIn(key);
     }
 
     /** What is wrong with the task, or null. */

@@ -9,6 +9,14 @@ public interface SweepStep {
     /** As the node knows it now. Only its lease changes during a step. */
     SweepPlan plan();
 
+    long job();
+
+    /** Its transaction starts above this. */
+    long after();
+
+    /** Whether it leaves the keys whose locks have long been undecided. */
+    boolean skipsUndecided();
+
     ByteString from();
 
     long lastPosition();
@@ -20,8 +28,12 @@ public interface SweepStep {
     /** So many reads or prewrites are about to be sent. */
     void sending(int requests);
 
-    /** The next step begins at {@code resume}, which is null if all is done up to the last position. */
-    void succeeded(int keys, @Nullable ByteString resume);
+    /**
+     * The next step begins at {@code resume}, which is null if all is done up to the last position.
+     *
+     * @param counted what the part's count rises by. With tallies, that is a bucket's whole count, at its end.
+     */
+    void succeeded(int keys, long counted, @Nullable ByteString resume);
 
     /** It may or may not have committed. Either way, it can be taken again. */
     void failed();

@@ -6,6 +6,7 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.Shelved;
+import io.lhstore.protocol.SweepMarks;
 import io.lhstore.simulator.world.FrameText;
 import io.lhstore.simulator.world.Violation;
 import java.util.HashSet;
@@ -88,7 +89,7 @@ final class ObserverCheck {
         ByteString key = version.key();
         long start = version.start();
         long commit = version.commit();
-        if (ReservedRows.isStandIn(key)) {
+        if (ReservedRows.isStandIn(key) || SweepMarks.isTally(key)) {
             return;
         } else if (!Notices.isInternal(key)) {
             applied(Notices.notice(Observing.WATCH, key), commit).writes.add(commit);

@@ -134,6 +134,7 @@ class ForgottenOrdersFaultsTest extends Script {
         seconds(1);
         survivor.crash();
         end(submit(task(Action.DELETE)));
+        end(submit(task(Action.REWIND).setTo(timestamp())));
         submit(task(Action.EXPIRE).setName("dropped").setAfterMillis(3_600_000));
         seconds(2);
         send(Request.newBuilder()
@@ -143,9 +144,10 @@ class ForgottenOrdersFaultsTest extends Script {
         survivor.start();
 
         Rescuer rescuer = recover(doomed);
-        assertThat(values()).containsOnly("old");
-        assertThat(rescuer.recovery.last().orElseThrow().undoneSweeps())
-                .containsExactly("delete --row-prefix \"site\"");
+        assertThat(values()).containsOnly(ABSENT);
+        Recovery.Plan done = rescuer.recovery.last().orElseThrow();
+        assertThat(done.repeatedDeletions()).containsExactly("delete --row-prefix \"site\"");
+        assertThat(done.undoneSweeps()).singleElement().asString().startsWith("rewind");
     }
 
     private void assertRewindChangesNothing(long to) {

@@ -5,32 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.RefusedException;
-import io.lhstore.client.engine.Txn;
-import io.lhstore.client.engine.Writes;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
-import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.SweepPlan.Stage;
-import io.lhstore.protocol.wire.SweepTask;
 import io.lhstore.protocol.wire.SweepTask.Action;
 import io.lhstore.simulator.world.Host;
-import io.lhstore.simulator.world.World;
-import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The history can't know of a sweep's writes, so these tests read and write behind its back. */
-class SweepFaultsTest extends Script {
-    private static final String ABSENT = "absent";
-
+class SweepFaultsTest extends SweepScript {
     @Test
     void aDeletionCountsExactlyAndSparesWhatIsWrittenMeanwhile() {
         start(3, 6);
@@ -222,7 +210,7 @@ class SweepFaultsTest extends Script {
         assertThat(values(keys)).containsOnly(ABSENT);
     }
 
-    @KnownIssue("the values after the rewind")
+    @Test
     void aRewindDuringWhichABucketIsRebuiltLeavesNoMixture() {
         controlNodes = 3;
         start(7, 7);
@@ -237,77 +225,39 @@ class SweepFaultsTest extends Script {
         ClusterJob job = submit(task(Action.REWIND).setTo(before));
         seconds(10);
         new Rescuer(cluster).recover(lostIds);
-        reach(job, now -> now.getState() != State.RUNNING);
+        end(job);
 
-        assertThat(values(keys).stream().distinct())
-                .as("the values after the rewind")
-                .hasSize(1);
+        assertThat(values(keys)).containsOnly("good");
     }
 
-    private static SweepTask.Builder task(Action action) {
-        return SweepTask.newBuilder().setAction(action).setRowPrefix(ByteString.copyFromUtf8("site"));
-    }
-
-    private static List<String> keys(String prefix, int count) {
-        return IntStream.range(0, count).mapToObj(i -> prefix + i + "/").toList();
-    }
-
-    private int bucketOf(String key) {
-        return cluster.layout.owner(Keys.hash(Recorded.encode(key)));
-    }
-
-    private Host leaderOf(String key) {
-        return leader(bucketOf(key));
-    }
-
-    private void store(String value, List<String> keys) {
-        Writes writes = new Writes();
-        keys.forEach(key -> writes.put(Recorded.encode(key), ByteString.copyFromUtf8(value)));
-        await(on(someone, () -> someone.engine.begin().commit(writes)));
-    }
-
-    private List<String> values(List<String> keys) {
-        Txn snapshot = someone.engine.begin();
-        return await(on(
-                        someone,
-                        () -> snapshot.get(keys.stream().map(Recorded::encode).toList())
-                                .whenComplete((_, _) -> snapshot.close())))
-                .stream()
-                .map(value -> value.map(ByteString::toStringUtf8).orElse(ABSENT))
+    @Test
+    void keysExpireBesideABucketWithoutAQuorumAndTheLocksOfItsTransactions() {
+        controlNodes = 3;
+        start(7, 7);
+        seconds(3);
+        List<Host> lost = followers(0);
+        List<Integer> lostIds = lost.stream().map(this::id).toList();
+        List<String> served = keys("site", 200).stream()
+                .filter(key -> !cluster.layout.replicas(bucketOf(key)).containsAll(lostIds))
                 .toList();
-    }
+        long start = timestamp();
+        String primary = keyIn(0, 7, "primary");
+        send(prewrite(primary, start, primary, "stuck"));
+        lost.forEach(Host::crash);
+        seconds(3);
+        IntStream.range(1, 7)
+                .filter(bucket -> !cluster.layout.replicas(bucket).containsAll(lostIds))
+                .forEach(bucket -> send(prewrite(keyIn(bucket, 7, "site-locked"), start, primary, "stuck")));
+        submit(task(Action.EXPIRE).setName("old").setAfterMillis(5000));
+        seconds(3);
 
-    private List<ClusterJob> order(JobOrder.Builder order) {
-        return send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setJob(order)))
-                .getJobsList();
-    }
-
-    private ClusterJob submit(SweepTask.Builder task) {
-        JobOrder.Builder order = JobOrder.newBuilder();
-        order.setRound(
-                order(order).stream().mapToLong(ClusterJob::getRound).max().orElse(0));
-        order.getSubmitBuilder().getSweepBuilder().setTask(task);
-        return order(order).stream()
-                .max(Comparator.comparingLong(ClusterJob::getId))
-                .orElseThrow();
-    }
-
-    private ClusterJob reach(ClusterJob job, Predicate<ClusterJob> wanted) {
-        for (long end = world.now() + Simulation.PATIENCE; ; world.run(100 * World.MILLI)) {
-            ClusterJob now = order(JobOrder.newBuilder()).stream()
-                    .filter(any -> any.getId() == job.getId())
-                    .findAny()
-                    .orElseThrow();
-            if (wanted.test(now)) {
-                return now;
-            }
-            assertThat(world.now()).as(now.toString()).isLessThan(end);
+        for (int round = 0; round < 2; round++) {
+            store("young", served);
+            seconds(3);
+            assertThat(values(served)).containsOnly("young");
+            seconds(round == 0 ? 45 : 8);
+            assertThat(values(served)).containsOnly(ABSENT);
         }
-    }
-
-    private ClusterJob end(ClusterJob job) {
-        ClusterJob end = reach(job, now -> now.getState() != State.RUNNING);
-        assertThat(end.getState()).as(end.getFailure()).isEqualTo(State.DONE);
-        return end;
+        lost.forEach(Host::start);
     }
 }

@@ -16,6 +16,7 @@ import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.StrandedTransaction;
+import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask;
 import java.util.Collection;
 import java.util.Comparator;
@@ -104,9 +105,17 @@ public final class Recovery {
             return Optional.of(recorded.getHold()).filter(name -> !name.isEmpty());
         }
 
-        /** Of the last few sweeps that had ended, those whose writes a rebuilt bucket may lack. */
+        /** Of the last few sweeps that had ended, those whose writes a rebuilt bucket may lack, and that it does not repeat. */
         public List<String> undoneSweeps() {
             return commands(recorded.getUndoneList());
+        }
+
+        /** The deletions that a rebuilt bucket may have lacked, and that the cluster repeats by itself. */
+        public List<String> repeatedDeletions() {
+            return commands(recorded.getDeletionsList().stream()
+                    .map(SweepPlan::getTask)
+                    .distinct()
+                    .toList());
         }
 
         private static List<String> commands(List<SweepTask> tasks) {

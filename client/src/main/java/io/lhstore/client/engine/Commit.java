@@ -6,6 +6,7 @@ import io.lhstore.client.ConflictException;
 import io.lhstore.client.Key;
 import io.lhstore.client.StoreException;
 import io.lhstore.protocol.ReservedRows;
+import io.lhstore.protocol.SweepMarks;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
@@ -112,7 +113,7 @@ final class Commit {
                 .setCheck(Request.Check.newBuilder().setAbort(Request.Check.Abort.ALWAYS));
     }
 
-    /** A contended key, since the primary is unlocked first. Otherwise the shortest, since every lock names it. */
+    /** A contended key or a sweep's tally, since the primary is unlocked first. Otherwise the shortest, since every lock names it. */
     private int choosePrimary() {
         // Keys are in hash order, so the first of many would put every large transaction's primary in the same buckets.
         int first =
@@ -120,7 +121,7 @@ final class Commit {
         int shortest = first;
         for (int step = 0; step < writes.size(); step++) {
             int i = (first + step) % writes.size();
-            if (turns.ticketFor(key(i)) != 0) {
+            if (turns.ticketFor(key(i)) != 0 || SweepMarks.isTally(key(i))) {
                 return i;
             }
             if (key(i).size() < key(shortest).size()) {

@@ -7,6 +7,8 @@ import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.ScanFilters;
+import io.lhstore.protocol.SweepMarks;
+import io.lhstore.protocol.SweepPlans;
 import io.lhstore.protocol.SweepStep;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -38,7 +40,7 @@ final class SweepSteps {
     /** Fails only by a bug. */
     CompletableFuture<?> take(SweepStep step) {
         Txn txn = new Txn(engine, null, null);
-        return start(step.plan().getTimestamp())
+        return start(step.after())
                 .thenCompose(start -> {
                     long lease = step.plan().getLease();
                     return start < lease
@@ -88,6 +90,7 @@ final class SweepSteps {
         final Writes writes = new Writes();
         ByteString resume = ByteString.EMPTY;
         int keys;
+        long counted;
 
         Attempt(SweepStep step, Txn txn, long start) {
             this.step = step;
@@ -105,6 +108,10 @@ final class SweepSteps {
                     .setLast(step.lastPosition())
                     .setRowPrefix(task.getRowPrefix())
                     .setColumnPrefix(task.getColumnPrefix());
+            scan.getFilterBuilder().setSkipUndecided(step.skipsUndecided()).setUnhidden(task.getAgain());
+            if (plan.getTallied()) {
+                scan.getFilterBuilder().setJob(step.job()).setPass(plan.getTimestamp());
+            }
         }
 
         private boolean isRewind() {
@@ -120,7 +127,7 @@ final class SweepSteps {
             return engine.call(Engine.request(step.from(), start).setChanges(scan), deadline)
                     .thenAccept(this::write)
                     .thenCompose(written -> commit())
-                    .thenApply(committed -> () -> step.succeeded(keys, hasMore() ? resume : null));
+                    .thenApply(committed -> () -> step.succeeded(keys, counted, hasMore() ? resume : null));
         }
 
         private void write(Response page) {
@@ -128,18 +135,32 @@ final class SweepSteps {
                 throw Engine.failure(page);
             }
             resume = page.getResume();
+            boolean tallied = step.plan().getTallied() && !task.getDryRun();
+            ByteString last = ByteString.EMPTY;
             for (Response.Entry entry : page.getEntriesList()) {
                 if (task.getAction() == SweepTask.Action.BACKFILL) {
-                    writes.delete(Notices.trigger(task.getName(), entry.getKey(), start));
-                    keys++;
-                } else if (!isSpared(entry.getKey())) {
+                    writes.delete(
+                            tallied
+                                    ? SweepMarks.trigger(task.getName(), entry.getKey(), step.job())
+                                    : Notices.trigger(task.getName(), entry.getKey(), start));
+                } else if (!SweepPlans.takes(task, entry.getKey())) {
+                    continue;
+                } else {
                     boolean restores = isRewind() && !entry.getDeleted();
                     writes.copy(entry.getKey(), restores ? Optional.of(entry.getValue()) : Optional.empty());
                     if (restores) {
                         notifyCombiner(Keys.row(entry.getKey()));
                     }
-                    keys++;
                 }
+                keys++;
+                last = entry.getKey();
+            }
+            counted = !tallied ? keys : page.hasSwept() ? page.getSwept() + keys : 0;
+            if (tallied && keys > 0) {
+                writes.delete(SweepMarks.tally(
+                        Keys.position(last), step.job(), step.plan().getTimestamp(), keys, start));
+                // However the bucket splits, the next step is then in the one that has this tally.
+                resume = page.hasSwept() ? resume : last.concat(ByteString.copyFrom(new byte[1]));
             }
         }
 
@@ -149,12 +170,6 @@ final class SweepSteps {
             if (combiner != null && step.isObserver(combiner)) {
                 writes.delete(Notices.trigger(combiner, Keys.encode(row, new byte[0]), start));
             }
-        }
-
-        /** A combiner's queue holds additions for any keys, so only a prefix that names it may take it. */
-        private boolean isSpared(ByteString key) {
-            return CombinerQueues.includes(ByteString.copyFrom(Keys.row(key)))
-                    && !CombinerQueues.includes(task.getRowPrefix());
         }
 
         private CompletableFuture<Long> commit() {

@@ -41,6 +41,7 @@ public final class Bucket implements Machine {
     private final Pending pending;
     private final BucketListener listener;
     private final Availability availability;
+    private final SweepLedgers sweeps;
     private final Set<ByteString> unsettledKeys = new HashSet<>();
 
     /** Once salvage has left a commit out, the shelf's rows from this serial on are not those that the log names. */
@@ -71,6 +72,7 @@ public final class Bucket implements Machine {
         pending = new Pending(image.getPending(), range().first(), rows);
         listener = pending;
         availability = new Availability(image);
+        sweeps = new SweepLedgers(image.getSweepsList());
         image.getLocksList().forEach(this::lock);
     }
 
@@ -103,6 +105,10 @@ public final class Bucket implements Machine {
 
     public Pending pending() {
         return pending;
+    }
+
+    public SweepLedgers sweeps() {
+        return sweeps;
     }
 
     public Availability availability() {
@@ -183,6 +189,7 @@ public final class Bucket implements Machine {
         return image().addAllLocks(locks.values())
                 .addAllSplits(splits)
                 .setPending(pending.save())
+                .addAllSweeps(sweeps.save())
                 .build();
     }
 
@@ -217,6 +224,7 @@ public final class Bucket implements Machine {
             case BucketCommand.Spill spill -> pending.spill(spill.notices());
             case BucketCommand.Shelve shelve -> pending.obey(shelve.order());
             case BucketCommand.Queues queues -> pending.found(queues);
+            case BucketCommand.Swept swept -> sweeps.forget(swept.job());
         }
     }
 
@@ -279,6 +287,7 @@ public final class Bucket implements Machine {
                 lock.getPrimary(),
                 commit.excusal());
         listener.committed(lock.getKey(), lock.getStart(), commit.commit());
+        sweeps.committed(lock.getKey());
     }
 
     private void load(RowChange.Version version) {
@@ -336,7 +345,10 @@ public final class Bucket implements Machine {
                 .filter(lock -> !kept.contains(Keys.position(lock.getKey())))
                 .toList();
         moved.forEach(lock -> unlock(lock.getLock()));
-        return image().setPending(pending.splitOff(kept)).addAllLocks(moved).build();
+        return image().setPending(pending.splitOff(kept))
+                .addAllSweeps(sweeps.splitOff())
+                .addAllLocks(moved)
+                .build();
     }
 
     private BucketState.Builder image() {

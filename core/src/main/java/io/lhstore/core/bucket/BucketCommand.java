@@ -50,6 +50,9 @@ public sealed interface BucketCommand {
 
     record Shelve(ShelfOrder order) implements BucketCommand {}
 
+    /** That sweep is over. */
+    record Swept(long job) implements BucketCommand {}
+
     static BucketCommand decode(Command command) {
         return switch (command.getKind()) {
             case LOCK -> new Lock(command);
@@ -76,6 +79,7 @@ public sealed interface BucketCommand {
                         Messages.parseCopy(NoticeList.parser(), command.getValue())
                                 .getNoticesList());
             case SHELVE -> new Shelve(Messages.parse(ShelfOrder.parser(), command.getValue()));
+            case SWEPT -> new Swept(command.getLock());
             case UNRECOGNIZED ->
                 throw new IllegalStateException(
                         "this lhstore is too old for a command in its log. Start a newer release on the same data folder");
@@ -112,6 +116,7 @@ public sealed interface BucketCommand {
             case RaiseHorizon(long horizon) ->
                 of(Kind.HORIZON).setStart(horizon).build();
             case SetLeaseSpan(long span) -> of(Kind.LEASE).setStart(span).build();
+            case Swept(long job) -> of(Kind.SWEPT).setLock(job).build();
             case Split() -> of(Kind.SPLIT).build();
             case Observe(ObserverSet observers) ->
                 of(Kind.OBSERVE).setValue(observers.toByteString()).build();

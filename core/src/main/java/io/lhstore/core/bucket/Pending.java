@@ -8,6 +8,7 @@ import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.Shelved;
+import io.lhstore.protocol.SweepMarks;
 import io.lhstore.protocol.wire.NoticeList;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.ObserverSet;
@@ -163,7 +164,7 @@ public final class Pending implements BucketListener {
 
     @Override
     public void locked(ByteString key) {
-        if (Notices.isInternal(key) && !Notices.isTrigger(key)) {
+        if (Notices.isInternal(key) && !Notices.isTrigger(key) && !SweepMarks.isTally(key)) {
             locked.add(key);
         }
     }

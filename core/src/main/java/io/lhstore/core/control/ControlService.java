@@ -29,6 +29,7 @@ public final class ControlService implements Service {
     private final Crews crews;
     private final RecoveryJob recovery;
     private final OldRestore oldRestore;
+    private final LostDeletions lostDeletions;
     private final long id;
     private final OrderDesk desk;
     private boolean changing;
@@ -41,6 +42,7 @@ public final class ControlService implements Service {
         crews = new Crews(context.now());
         recovery = new RecoveryJob(layout, tenure);
         oldRestore = new OldRestore(layout, tenure.context().questions::add);
+        lostDeletions = new LostDeletions(layout, archives, controller.jobs);
         id = context.random.nextLong() | 1;
         desk = new OrderDesk(layout, archives, controller, tenure, id);
     }
@@ -98,6 +100,7 @@ public final class ControlService implements Service {
         oldRestore.tick(context.now());
         controller.holds.expire(controller.clock.steadyMillis(), context.clock.wall());
         controller.jobs.review(tenure.context().questions::add);
+        lostDeletions.review();
         if (changing) {
             return;
         }
@@ -124,7 +127,10 @@ public final class ControlService implements Service {
             change = toAmend(change).setRestoreMark(oldRestore.mark()).build();
         }
         if (plan != null) {
-            change = toAmend(change).setRecovery(plan).build();
+            boolean isNew = RecoveryPlans.id(plan) != RecoveryPlans.id(layout.recovery());
+            change = toAmend(change)
+                    .setRecovery(isNew ? lostDeletions.listedIn(plan) : plan)
+                    .build();
         }
         return archive.equals(Archive.getDefaultInstance())
                 ? change

@@ -2,12 +2,12 @@ package io.lhstore.core.control;
 
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.RecoveryPlans;
 import io.lhstore.protocol.wire.GroupFact;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import java.util.BitSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which old snapshots every bucket can still answer. Buckets say so themselves, and the table speaks for silent ones. */
@@ -38,7 +38,7 @@ final class Horizons {
 
     /** Below this, a restore or a recovery has ended the history of some bucket. */
     long highest() {
-        return Stream.concat(layout.recovery().getEarlierList().stream(), Stream.of(layout.recovery()))
+        return RecoveryPlans.all(layout.recovery())
                 .filter(plan -> plan.getGroupsList().stream().anyMatch(lost -> Groups.isBucket(lost.getGroup())))
                 .mapToLong(RecoveryPlan::getTimestamp)
                 .reduce(highest, Math::max);

@@ -14,10 +14,7 @@ import io.lhstore.protocol.wire.Report;
 import io.lhstore.protocol.wire.RestorePlan;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +46,23 @@ final class Jobs {
 
     List<ClusterJob> all() {
         return jobs.stream().map(ClusterJob.Builder::build).toList();
+    }
+
+    List<ClusterJob.Builder> running() {
+        return jobs.stream().filter(job -> job.getState() == State.RUNNING).toList();
+    }
+
+    /** Records a job that has been admitted. */
+    void begin(ClusterJob.Builder wanted) {
+        long id = nextRound();
+        List<ClusterJob.Builder> ended = jobs.stream()
+                .filter(job -> job.getPlanCase() == wanted.getPlanCase() && job.getState() != State.RUNNING)
+                .toList();
+        jobs.add(wanted.setId(id).setRound(id).setState(State.RUNNING));
+        for (ClusterJob.Builder old : ended.subList(0, Math.max(0, ended.size() - ENDED_KEPT))) {
+            jobs.removeIf(job -> job.getId() == old.getId());
+            retired.add(old.build());
+        }
     }
 
     /** Those that have left {@link #all} since the last call. Somebody may still be waiting for their end. */
@@ -101,10 +115,9 @@ final class Jobs {
             return "this node does not know that kind of job";
         }
         JobKind kind = kind(wanted);
-        Map<Boolean, List<ClusterJob.Builder>> byRunning = jobs.stream()
+        List<ClusterJob.Builder> running = running().stream()
                 .filter(job -> job.getPlanCase() == wanted.getPlanCase())
-                .collect(Collectors.partitioningBy(job -> job.getState() == State.RUNNING));
-        List<ClusterJob.Builder> running = Objects.requireNonNull(byRunning.get(true));
+                .toList();
         List<ClusterJob.Builder> rivals =
                 running.stream().filter(job -> kind.areRivals(job, wanted)).toList();
         if (!rivals.stream().allMatch(rival -> givesWay(rival, wanted))) {
@@ -115,13 +128,7 @@ final class Jobs {
                 running.stream().filter(job -> !kind.areRivals(job, wanted)).toList());
         if (objection == null) {
             rivals.forEach(rival -> kind.stop(rival, ""));
-            long id = nextRound();
-            jobs.add(wanted.setId(id).setRound(id).setState(State.RUNNING));
-            List<ClusterJob.Builder> ended = Objects.requireNonNull(byRunning.get(false));
-            for (ClusterJob.Builder old : ended.subList(0, Math.max(0, ended.size() - ENDED_KEPT))) {
-                jobs.removeIf(job -> job.getId() == old.getId());
-                retired.add(old.build());
-            }
+            begin(wanted);
         }
         return objection;
     }
@@ -192,8 +199,7 @@ final class Jobs {
 
     /** To be called every tick. */
     void review(Consumer<Question> ask) {
-        for (ClusterJob.Builder job :
-                jobs.stream().filter(job -> job.getState() == State.RUNNING).toList()) {
+        for (ClusterJob.Builder job : running()) {
             String spoiled = kind(job).review(job, ask);
             if (spoiled != null) {
                 startOver(job, spoiled);

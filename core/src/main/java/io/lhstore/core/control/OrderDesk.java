@@ -3,6 +3,7 @@ package io.lhstore.core.control;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.SweepPlans;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Archive;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -118,6 +119,7 @@ final class OrderDesk {
     private static boolean isAbout(JobOrder order, ClusterJob job) {
         return job.getId() == order.getId()
                 || job.getRound() == order.getRound()
+                || SweepPlans.wasUnderWay(job.getSweep(), order.getDuring())
                 || (order.hasSubmit() && job.getCommand() == order.getSubmit().getCommand());
     }
 }

@@ -31,7 +31,8 @@ final class SweepPasses implements JobKind {
     /** Every delta of the table carries them. */
     private static final int MOST_RULES = 16;
 
-    private static final int MOST_OTHERS = 8;
+    static final int MOST_OTHERS = 8;
+    static final int TALLIES_LEVEL = 4;
 
     private static final long LEASE = Timestamps.ofMillis(4000);
     private static final int RENEWAL_MILLIS = 1000;
@@ -52,6 +53,7 @@ final class SweepPasses implements JobKind {
     private static final class Watch {
         SweepTally tally;
         boolean asking;
+        boolean askedWhenWhole;
         long askedAt = Long.MIN_VALUE;
 
         /** The oracle's answer, until the next review. */
@@ -89,7 +91,10 @@ final class SweepPasses implements JobKind {
     @Override
     public @Nullable String admit(ClusterJob.Builder job, List<ClusterJob.Builder> running) {
         SweepTask task = job.getSweep().getTask();
-        job.clearProgress().setSweep(SweepPlan.newBuilder().setTask(task).setRecovery(recovery()));
+        job.clearProgress()
+                .setSweep(SweepPlan.newBuilder()
+                        .setTask(task.toBuilder().clearAgain())
+                        .setRecovery(recovery()));
         boolean rule = SweepPlans.isRule(task);
         long alike = running.stream()
                 .filter(other -> SweepPlans.isRule(other.getSweep().getTask()) == rule)
@@ -128,7 +133,7 @@ final class SweepPasses implements JobKind {
     /** It keeps its timestamp, so what was written since it began is still left alone. */
     @Override
     public void startOver(ClusterJob.Builder job) {
-        job.getSweepBuilder().clearPosition().setRecovery(recovery());
+        job.getSweepBuilder().clearPosition().clearKeysBehind().setRecovery(recovery());
     }
 
     @Override
@@ -147,7 +152,7 @@ final class SweepPasses implements JobKind {
                     begin(job, watch, fresh);
                 }
             }
-            case SWEEPING -> carryOn(job, watch.tally, fresh);
+            case SWEEPING -> carryOn(job, watch, fresh);
             case STOPPING, UNRECOGNIZED -> {
                 if (fresh > plan.getLease()) {
                     watch.tally.record(job);
@@ -160,7 +165,10 @@ final class SweepPasses implements JobKind {
         } else if (plan.getStage() == Stage.STOPPING) {
             askForTimestamp(watch, STOPPING_POLL_MILLIS, ask);
         } else if (!RecoveryPlans.isRunning(layout.recovery())) {
-            askForTimestamp(watch, RENEWAL_MILLIS, ask);
+            askForTimestamp(
+                    watch,
+                    watch.tally.isWhole() && job.getSweep().getStage() == Stage.SWEEPING ? 0 : RENEWAL_MILLIS,
+                    ask);
         }
         return null;
     }
@@ -171,15 +179,9 @@ final class SweepPasses implements JobKind {
 
     private void begin(ClusterJob.Builder job, Watch watch, long timestamp) {
         SweepTask task = job.getSweep().getTask();
-        long writtenBefore = timestamp;
-        if (task.getAction() == Action.EXPIRE) {
-            long wall = wallMillis.getAsLong();
-            if (wall == 0) {
-                return;
-            }
-            // The oracle follows its own clock forward, and one wrong clock must not make every key old.
-            long millis = Math.min(Timestamps.millis(timestamp), wall) - task.getAfterMillis();
-            writtenBefore = Timestamps.ofMillis(Math.max(1, millis));
+        long writtenBefore = task.getAction() == Action.EXPIRE ? expiredBefore(task, timestamp) : timestamp;
+        if (writtenBefore == 0) {
+            return;
         } else if (task.getAction() == Action.REWIND && task.getTo() > timestamp) {
             stop(job, "timestamp " + task.getTo() + " is in the future: the newest is " + timestamp);
             return;
@@ -197,23 +199,54 @@ final class SweepPasses implements JobKind {
                 .setTimestamp(timestamp)
                 .setWrittenBefore(writtenBefore)
                 .setLease(timestamp + LEASE)
-                .clearPosition();
+                .setTallied(layout.featureLevel() >= TALLIES_LEVEL)
+                .clearPosition()
+                .clearKeysBehind()
+                .clearLapTimestamp()
+                .clearLapWrittenBefore();
         watch.tally = new SweepTally(job);
     }
 
+    /** 0 while the time of day is unknown. */
+    private long expiredBefore(SweepTask rule, long timestamp) {
+        long wall = wallMillis.getAsLong();
+        // The oracle follows its own clock forward, and one wrong clock must not make every key old.
+        long millis = Math.min(Timestamps.millis(timestamp), wall) - rule.getAfterMillis();
+        return wall == 0 ? 0 : Timestamps.ofMillis(Math.max(1, millis));
+    }
+
     /** Progress goes into the table only with a renewal, since every client fetches each change of that. */
-    private void carryOn(ClusterJob.Builder job, SweepTally tally, long fresh) {
-        SweepTask task = job.getSweep().getTask();
-        String failure = tally.failure().isEmpty() ? missingObserver(task) : tally.failure();
-        if (tally.isWhole()) {
+    private void carryOn(ClusterJob.Builder job, Watch watch, long fresh) {
+        SweepTally tally = watch.tally;
+        SweepPlan.Builder plan = job.getSweepBuilder();
+        boolean rule = SweepPlans.isRule(plan.getTask());
+        String failure = missingObserver(plan.getTask());
+        if (!tally.failure().isEmpty() && plan.getTallied()) {
+            job.setFailure(tally.failure() + ". The other buckets were rewound");
+        } else if (!tally.failure().isEmpty()) {
+            failure = tally.failure();
+        }
+        if (tally.isWhole() && rule) {
             tally.record(job);
-            job.getSweepBuilder().setStage(Stage.RESTING);
-            job.setState(SweepPlans.isRule(task) ? State.RUNNING : State.DONE);
+            plan.setStage(Stage.RESTING);
+        } else if (tally.isWhole()) {
+            if (fresh != 0 && watch.askedWhenWhole) {
+                tally.record(job);
+                plan.setStage(Stage.RESTING).setEnded(plan.getTallied() ? fresh : 0);
+                job.setState(job.getFailure().isEmpty() ? State.DONE : State.FAILED);
+            }
         } else if (failure != null) {
             stop(job, failure);
         } else if (fresh != 0) {
             tally.record(job);
-            job.getSweepBuilder().setLease(Math.max(job.getSweep().getLease(), fresh + LEASE));
+            plan.setLease(Math.max(plan.getLease(), fresh + LEASE));
+            long due = Math.max(plan.getTimestamp(), plan.getLapTimestamp()) + period(job.getSweep());
+            long expired = rule && layout.featureLevel() >= TALLIES_LEVEL && fresh >= due
+                    ? expiredBefore(plan.getTask(), fresh)
+                    : 0;
+            if (expired != 0) {
+                plan.setLapTimestamp(fresh).setLapWrittenBefore(expired);
+            }
         }
     }
 
@@ -222,6 +255,7 @@ final class SweepPasses implements JobKind {
             return;
         }
         watch.asking = true;
+        watch.askedWhenWhole = watch.tally.isWhole();
         watch.askedAt = clock.getAsLong();
         Request one = Request.newBuilder()
                 .setTimestamps(Request.Timestamps.newBuilder().setCount(1))

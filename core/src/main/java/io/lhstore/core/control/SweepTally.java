@@ -21,7 +21,9 @@ final class SweepTally {
     SweepTally(ClusterJob.Builder job) {
         timestamp = job.getSweep().getTimestamp();
         position = job.getSweep().getPosition();
-        keysBehind = job.getProgress().getKeys();
+        keysBehind = job.getSweep().getTallied()
+                ? job.getSweep().getKeysBehind()
+                : job.getProgress().getKeys();
     }
 
     void hear(SweepReport report) {
@@ -48,14 +50,18 @@ final class SweepTally {
         return failure;
     }
 
-    /** A part that is done again counts its keys again in a dry run, and finds them gone in a real one. */
+    /**
+     * The parts have each key once, in a dry run or with tallies. The nodes' own totals have the unfinished parts too, but
+     * lack what a node did just before it crashed.
+     */
     void record(ClusterJob.Builder job) {
-        long actedOn = counters.values().stream().mapToLong(Long::longValue).sum();
-        job.getSweepBuilder().setPosition(position);
+        boolean tallied = job.getSweep().getTallied();
+        long actedOn = Math.max(
+                job.getProgress().getKeys(),
+                counters.values().stream().mapToLong(Long::longValue).sum());
+        job.getSweepBuilder().setPosition(position).setKeysBehind(tallied ? keysBehind : 0);
+        boolean exact = job.getSweep().getTask().getDryRun() || (tallied && whole && failure.isEmpty());
         job.getProgressBuilder()
-                .setKeys(
-                        job.getSweep().getTask().getDryRun()
-                                ? keysBehind
-                                : Math.max(job.getProgress().getKeys(), actedOn));
+                .setKeys(exact ? keysBehind : Math.max(actedOn, job.getSweep().getKeysBehind()));
     }
 }

@@ -10,6 +10,7 @@ import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.SweepMarks;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.ObserverSet;
@@ -126,7 +127,7 @@ public final class BucketJobs implements Pending.Watcher {
      */
     public boolean refuses(Call prewrite) {
         ByteString key = prewrite.request().getKey();
-        if (!Notices.isInternal(key)) {
+        if (!Notices.isInternal(key) || SweepMarks.isTally(key)) {
             return false;
         }
         if (Notices.isTrigger(key)) {

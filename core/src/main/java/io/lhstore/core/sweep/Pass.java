@@ -32,6 +32,9 @@ final class Pass {
     /** The node's thread does nothing else while it locks them. */
     private static final int MOST_KEYS_WHILE_YIELDING = 64;
 
+    /** A step that takes this long waits for a lock that nobody can decide. */
+    private static final int HELD_UP_MILLIS = 10_000;
+
     private static final int PARTS_PER_REPORT = 1024;
 
     private final Context context;
@@ -41,11 +44,16 @@ final class Pass {
     private final SweepReport.Builder report;
     private final TimeShare share = new TimeShare();
     private final Period search;
+    private final long job;
+
+    /** A lap comes on top of a rule's pass that is held up. It does what it can, and nobody counts on its being whole. */
+    private final boolean isLap;
 
     /** By their first positions, none of which is below the plan's. They never overlap. */
     private final NavigableMap<Long, Part> parts = new TreeMap<>(Long::compareUnsigned);
 
     private SweepPlan plan;
+    private @Nullable Pass lap;
     private @Nullable Part current;
     private int mostKeys = MOST_KEYS;
     private boolean stepping;
@@ -55,6 +63,18 @@ final class Pass {
     private long lapsedLease;
 
     Pass(Context context, Replicas replicas, BucketServices buckets, Consumer<SweepStep> coordinator, ClusterJob job) {
+        this(context, replicas, buckets, coordinator, job, false);
+    }
+
+    private Pass(
+            Context context,
+            Replicas replicas,
+            BucketServices buckets,
+            Consumer<SweepStep> coordinator,
+            ClusterJob job,
+            boolean isLap) {
+        this.job = job.getId();
+        this.isLap = isLap;
         this.context = context;
         this.replicas = replicas;
         this.buckets = buckets;
@@ -77,6 +97,12 @@ final class Pass {
         if (awaited != null && awaited.isDone()) {
             tellAgain();
         }
+        if (lap != null) {
+            lap.follow(lap.plan.toBuilder()
+                    .setStage(plan.getStage())
+                    .setLease(plan.getLease())
+                    .build());
+        }
     }
 
     void tellAgain() {
@@ -85,15 +111,45 @@ final class Pass {
 
     void end() {
         ended = true;
+        if (lap != null) {
+            lap.end();
+        }
     }
 
     void tick(double percent, int startDelayMillis) {
         this.startDelayMillis = startDelayMillis;
         share.tick(buckets.isYielding(), stepping, percent);
+        goRound();
+        if (lap != null) {
+            // The pass itself is waiting, so this takes no more than its share.
+            lap.tick(percent, startDelayMillis);
+        }
         if (current == null && search.isDue()) {
             current = next();
         }
         step();
+    }
+
+    /** Each lap begins when the one before has done all that it can for now. */
+    private void goRound() {
+        Pass last = lap == null ? this : lap;
+        boolean waits = last.current == null
+                || (last.stepping && context.now() - last.steppedAt > HELD_UP_MILLIS && lap == null);
+        if (!ended && waits && plan.getLapTimestamp() > last.plan.getTimestamp()) {
+            SweepPlan.Builder again = SweepPlan.newBuilder()
+                    .setTask(plan.getTask())
+                    .setStage(plan.getStage())
+                    .setLease(plan.getLease())
+                    .setTimestamp(plan.getLapTimestamp())
+                    .setWrittenBefore(plan.getLapWrittenBefore());
+            lap = new Pass(
+                    context,
+                    replicas,
+                    buckets,
+                    coordinator,
+                    ClusterJob.newBuilder().setSweep(again).build(),
+                    true);
+        }
     }
 
     SweepReport report() {
@@ -118,7 +174,7 @@ final class Pass {
         if (current != null && !isWanted(current)) {
             current = next();
         }
-        if (current != null && report.getFailure().isEmpty()) {
+        if (current != null && (plan.getTallied() || report.getFailure().isEmpty())) {
             stepping = true;
             steppedAt = context.now();
             coordinator.accept(current);
@@ -132,8 +188,12 @@ final class Pass {
                 && leads(replicas.find(part.bucket));
     }
 
+    /** A bucket that awaits its data would only let a step wait. */
     private static boolean leads(@Nullable Replica replica) {
-        return replica != null && replica.raft().leading() != null;
+        return replica != null
+                && replica.raft().leading() != null
+                && !(replica.machine() instanceof Bucket bucket
+                        && bucket.availability().isClosed());
     }
 
     /** The lowest that this node has yet to do, and may work on now. */
@@ -201,6 +261,22 @@ final class Pass {
         }
 
         @Override
+        public long job() {
+            return job;
+        }
+
+        /** A recovery has ended all that started before it. */
+        @Override
+        public long after() {
+            return Math.max(plan.getTimestamp(), context.layout.recovery().getTimestamp());
+        }
+
+        @Override
+        public boolean skipsUndecided() {
+            return isLap;
+        }
+
+        @Override
         public ByteString from() {
             return cursor;
         }
@@ -227,9 +303,9 @@ final class Pass {
         }
 
         @Override
-        public void succeeded(int more, @Nullable ByteString resume) {
+        public void succeeded(int more, long counted, @Nullable ByteString resume) {
             cursor = resume == null ? ByteString.EMPTY : resume;
-            keys += more;
+            keys += counted;
             report.setKeys(report.getKeys() + more);
             context.counters.add(Counter.SWEPT_KEYS, plan.getTask().getDryRun() ? 0 : more);
             mostKeys = Math.min(2 * mostKeys, MOST_KEYS);
@@ -242,8 +318,11 @@ final class Pass {
         public void failed() {
             context.count(Counter.SWEEP_RETRIES);
             mostKeys = Math.max(1, mostKeys() / 2);
-            // It may have waited long for a lock, and the other buckets get as much time.
-            restsUntil = context.now() + Math.max(1, context.now() - steppedAt);
+            // It may have waited long for a lock, and so may each of the others that are unfinished. The rest get a
+            // turn too.
+            long unfinished =
+                    parts.values().stream().filter(part -> !part.isDone()).count();
+            restsUntil = context.now() + Math.max(1, (context.now() - steppedAt) * unfinished);
             stepping = false;
         }
 
@@ -256,6 +335,10 @@ final class Pass {
         @Override
         public void doomed(String reason) {
             report.setFailure("the history that it needs is gone: " + reason);
+            if (plan.getTallied()) {
+                // The job fails only when the other buckets are done.
+                cursor = ByteString.EMPTY;
+            }
             stepping = false;
         }
     }

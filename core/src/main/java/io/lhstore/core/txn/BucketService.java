@@ -120,6 +120,7 @@ public final class BucketService implements Service {
             jobs.tick();
             primaries.sweep();
             cells.raiseFence(context.layout.fence());
+            cells.forgetSweeps();
         }
     }
 

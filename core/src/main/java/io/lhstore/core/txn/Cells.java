@@ -3,6 +3,7 @@ package io.lhstore.core.txn;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.bucket.BucketCommand;
+import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,6 +124,18 @@ final class Cells {
 
     long doubt() {
         return bucket.doubt();
+    }
+
+    void forgetSweeps() {
+        for (long job : bucket.sweeps().jobs()) {
+            if (Sweeping.isOver(job, context.layout)) {
+                proposals.add(new BucketCommand.Swept(job), null);
+            }
+        }
+    }
+
+    Predicate<Version> hidden() {
+        return Sweeping.hidden(bucket, context.layout);
     }
 
     void raiseFence(long timestamp) {

@@ -109,13 +109,17 @@ final class Gets {
         private void readRows() {
             Rows.Answer answer = context.rows.readAtOnce(key, snapshot);
             if (answer != null) {
-                found(answer.version() == null ? null : answer.version().value());
+                found(shown(answer.version()));
                 return;
             }
             tenure.read(
                     rows -> Optional.ofNullable(rows.read(key, snapshot)),
                     version -> version.map(Version::bytes).orElse(0L),
-                    version -> found(version.map(Version::value).orElse(null)));
+                    version -> found(shown(version.orElse(null))));
+        }
+
+        private @Nullable ByteString shown(@Nullable Version version) {
+            return version == null || cells.hidden().test(version) ? null : version.value();
         }
 
         private void found(@Nullable ByteString value) {

@@ -12,9 +12,11 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Restorations;
+import io.lhstore.protocol.SweepPlans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.RestorePlan.Phase;
 import io.lhstore.protocol.wire.RestoreStep;
 
@@ -57,20 +59,26 @@ final class Loads {
         } else if (context.disk.isFull() || !tenure.hasRoom()) {
             call.reply(Code.DISK_FULL, "a disk is full: free space or add nodes");
         } else {
-            commit(call, job.getRestore().getTimestamp());
+            commit(call, job.getRestore());
         }
     }
 
-    private void commit(Call call, long timestamp) {
+    private void commit(Call call, RestorePlan plan) {
         ByteString whole = call.request().getLoad().getPage();
         Range range = bucket.range();
         LoadPage entries = new LoadPage(whole);
         ByteString page = whole.substring(0, entries.skipWhile(key -> range.contains(Keys.position(key))));
         ByteString resume = entries.key();
+        if (plan.getDeletionsCount() > 0) {
+            page = LoadPage.without(
+                    page, key -> plan.getDeletionsList().stream().anyMatch(task -> SweepPlans.takes(task, key)));
+        }
         // The page's notices may be for observers that this table is the first to have.
         jobs.tick();
         Batch batch = proposals.add(
-                new BucketCommand.Fill(timestamp, page, call.request().getLoad().getNoticesId()), null);
+                new BucketCommand.Fill(
+                        plan.getTimestamp(), page, call.request().getLoad().getNoticesId()),
+                null);
         proposals.afterApplied(
                 batch, call, () -> call.reply(Response.newBuilder().setResume(resume)));
     }

@@ -26,6 +26,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +62,8 @@ public final class Scans {
             Call call, Range range, long applied, Context context, UnaryOperator<Consumer<Response.Builder>> guard) {
         int bytes = context.settings.getInt(Setting.BATCH_BYTES);
         context.rows.inBulk(
-                (Rows rows) -> page(rows, call.request(), range, bytes, Set.of()),
+                (Rows rows) ->
+                        page(rows, call.request(), range, bytes, Set.of(), ByteString.EMPTY, Sweeping.NONE_HIDDEN),
                 guard.apply(answer(call, applied, context::safePoint, context)));
     }
 
@@ -96,7 +98,8 @@ public final class Scans {
         Batch newest = Batch.PAST;
         for (Cell cell : cells.all()) {
             boolean blocks = cell.blocks(request.getTimestamp()) && cell.lockNumber() <= lastLock;
-            if ((blocks || cell.outcomes != null) && isWithin(request, cell.key)) {
+            if ((blocks || cell.outcomes != null)
+                    && (isWithin(request, cell.key) || Sweeping.concerns(request, cell.key))) {
                 if (blocks) {
                     cells.want(cell);
                 }
@@ -143,7 +146,15 @@ public final class Scans {
         int bytes = listing || scan.getFilter().getDigest()
                 ? context.settings.getInt(Setting.BATCH_BYTES)
                 : queue.pageBytes();
-        Function<Rows, Response.Builder> read = rows -> page(rows, call.request(), range, bytes, undecided);
+        ScanFilter filter = scan.getFilter();
+        ByteString reached = bucket.sweeps().reached(filter.getJob());
+        long swept = bucket.sweeps().keys(filter.getJob(), filter.getPass());
+        Predicate<Version> hidden = filter.getUnhidden() || filter.getDigest() ? Sweeping.NONE_HIDDEN : cells.hidden();
+        Function<Rows, Response.Builder> read = rows -> {
+            Response.Builder page = page(rows, call.request(), range, bytes, undecided, reached, hidden);
+            boolean last = page.getResume().isEmpty() || !range.contains(Keys.position(page.getResume()));
+            return filter.getJob() != 0 && last ? page.setSwept(swept) : page;
+        };
         Consumer<Response.Builder> answer = answer(call, tenure.applied(), cells::oldest, context);
         Consumer<Response.Builder> done = tenure.whileLasting(page -> {
             if (!lacksHistory(call)) {
@@ -164,7 +175,9 @@ public final class Scans {
     private boolean lacksHistory(Call call) {
         long since = call.request().getChanges().getSince();
         long oldest = call.request().getChanges().getFilter().getUndo()
-                ? cells.oldest()
+                ? Sweeping.outlasts(call.request().getChanges(), bucket.availability())
+                        ? context.safePoint()
+                        : cells.oldest()
                 : Math.max(context.deletionsFrom(), bucket.availability().horizon());
         return since != 0 && SafePoint.refuses(call, since, oldest, context);
     }
@@ -179,7 +192,13 @@ public final class Scans {
 
     /** Runs on a worker, which so spares the node's thread all work for each key but the sending. */
     private static Response.Builder page(
-            Rows rows, Request request, Range range, int bytes, Set<ByteString> undecided) {
+            Rows rows,
+            Request request,
+            Range range,
+            int bytes,
+            Set<ByteString> undecided,
+            ByteString reached,
+            Predicate<Version> hidden) {
         Request.Scan scan = scanOf(request);
         ScanFilter filter = scan.getFilter();
         long last = ScanFilters.last(filter, range.last());
@@ -196,13 +215,19 @@ public final class Scans {
                 limit,
                 bytes,
                 changes.getKeysOnly(),
-                key -> shows(scan, key) && !undecided.contains(key) && isBefore(key, end)));
+                key -> shows(scan, key)
+                        && !undecided.contains(key)
+                        && isBefore(key, end)
+                        && (reached.isEmpty() || isBefore(reached, key))));
         if (changes.getFilter().getUndo()) {
-            page = Undoing.of(page, rows, changes.getSince(), bytes);
+            page = Undoing.of(page, rows, changes.getSince(), bytes, hidden);
         }
         ByteString resume = end != null && isBefore(end, page.resume()) ? end : page.resume();
         Response.Builder response = Response.newBuilder();
         for (Version version : page.versions()) {
+            if (!changes.getFilter().getUndo() && hidden.test(version)) {
+                continue;
+            }
             response.addEntries(Response.Entry.newBuilder()
                     .setKey(version.key())
                     .setValue(Objects.requireNonNullElse(version.value(), ByteString.EMPTY))

@@ -6,13 +6,14 @@ import io.lhstore.core.io.Rows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /** Turns a page of changes into the writes that would undo them. */
 final class Undoing {
     private Undoing() {}
 
     /** Leaves out the keys that are as they were. The page ends early once the old values have about so many bytes. */
-    static Rows.Page of(Rows.Page changes, Rows rows, long since, int bytes) {
+    static Rows.Page of(Rows.Page changes, Rows rows, long since, int bytes, Predicate<Version> hidden) {
         List<Version> writes = new ArrayList<>();
         long size = 0;
         for (Version now : changes.versions()) {
@@ -20,7 +21,7 @@ final class Undoing {
                 return new Rows.Page(writes, now.key());
             }
             Version then = rows.read(now.key(), since);
-            ByteString old = then == null ? null : then.value();
+            ByteString old = then == null || hidden.test(then) ? null : then.value();
             if (!Objects.equals(old, now.value())) {
                 writes.add(new Version(now.key(), now.start(), now.commit(), old));
                 size += writes.getLast().bytes();

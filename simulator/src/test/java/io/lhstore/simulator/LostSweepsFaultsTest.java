@@ -1,0 +1,204 @@
+package io.lhstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.RowChange;
+import io.lhstore.core.testing.KnownIssue;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.LoadPage;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.ClusterJob.State;
+import io.lhstore.protocol.wire.JobOrder;
+import io.lhstore.protocol.wire.JobProgress;
+import io.lhstore.protocol.wire.KeyGap;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.RestorePlan;
+import io.lhstore.protocol.wire.SweepTask.Action;
+import io.lhstore.simulator.world.Host;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.NullMarked;
+import org.junit.jupiter.api.Test;
+
+/** What a sweep has done stays done when a bucket loses its writes. */
+@NullMarked
+class LostSweepsFaultsTest extends SweepScript {
+    private static final List<String> KEYS = keys("site", 40);
+
+    @Test
+    void aSurvivorNeverShowsTheKeysOfADeletionThatItMissed() {
+        Hold<Request> starts = loseBucketAfter(() -> {
+            end(submit(task(Action.DELETE)));
+            // The table keeps only the last few.
+            IntStream.range(0, 8).forEach(_ -> end(submit(task(Action.DELETE).setDryRun(true))));
+        });
+
+        long early = timestamp();
+        assertThat(values(KEYS)).containsOnly(ABSENT);
+        List<ByteString> scanned = new ArrayList<>();
+        for (ByteString from = Keys.startOf(0); !from.isEmpty(); ) {
+            Response page = send(
+                    Request.newBuilder().setKey(from).setTimestamp(early).setScan(Request.Scan.getDefaultInstance()));
+            page.getEntriesList().forEach(entry -> scanned.add(entry.getKey()));
+            from = page.getResume();
+        }
+        assertThat(scanned).containsExactly(Recorded.encode("other/"));
+        store("new", KEYS.subList(0, 1));
+        Set<ByteString> deleted = new HashSet<>();
+        cluster.watchRows(change -> {
+            if (change instanceof RowChange.Version version && version.value() == null && version.commit() > early) {
+                deleted.add(version.key());
+            }
+        });
+        starts.release();
+        eventually(
+                "they leave the disks",
+                () -> KEYS.stream().skip(1).map(Recorded::encode).allMatch(deleted::contains));
+        assertThat(values(List.of(KEYS.getFirst(), "other/"))).containsExactly("new", "old");
+
+        end(submit(task(Action.REWIND).setTo(early)));
+        assertThat(values(KEYS)).containsOnly(ABSENT);
+    }
+
+    @Test
+    void aDeletionThatWasRewoundIsNotRepeated() {
+        loseBucketAfter(() -> {
+                    long before = timestamp();
+                    end(submit(task(Action.DELETE)));
+                    end(submit(task(Action.REWIND).setTo(before)));
+                })
+                .release();
+
+        seconds(10);
+        assertThat(values(KEYS)).containsOnly("old");
+    }
+
+    @KnownIssue("the deleted keys")
+    void aDeletionOutlastsTheControlGroupToo() {
+        loseBucketAfter(() -> end(submit(task(Action.DELETE))), true).release();
+
+        seconds(10);
+        assertThat(values(KEYS)).as("the deleted keys").containsOnly(ABSENT);
+    }
+
+    @Test
+    void aRefillLeavesOutWhatWasDeletedSinceItsBackup() {
+        controlNodes = 3;
+        start(3, 1);
+        end(submit(task(Action.DELETE).setRowPrefix(ByteString.copyFromUtf8("earlier"))));
+        List<String> kept = List.of("earlier/", "other/");
+        List<String> all = List.of("earlier/", "other/", "site1/", "site2/");
+        store("old", all);
+        long backup = timestamp();
+        end(submit(task(Action.DELETE)));
+        loseWithoutSurvivor();
+
+        refill(Range.ALL, backup, all);
+
+        assertThat(values(kept)).containsOnly("old");
+        assertThat(values(all.subList(2, 4))).containsOnly(ABSENT);
+    }
+
+    @Test
+    void aRewindThatLosesOneBucketsHistoryFinishesTheOthers() {
+        controlNodes = 3;
+        replicas = 1;
+        start(4, 4);
+        store("good", KEYS);
+        long before = timestamp();
+        store("bad", KEYS);
+        seconds(3);
+        Host lost = leader(0);
+        Hold<Request> starts = holdStarts();
+        ClusterJob job = submit(task(Action.REWIND).setTo(before));
+        seconds(2);
+        List<Integer> ids = List.of(id(lost));
+        lost.destroy();
+        new Rescuer(cluster).recover(ids);
+        Host slow = IntStream.range(1, 4)
+                .mapToObj(this::leader)
+                .filter(host -> !host.equals(leader(0)))
+                .findFirst()
+                .orElseThrow();
+        Hold<Request> slowStarts = holdStarts().from(slow.port());
+        refill(
+                Range.of(0, 2),
+                before,
+                KEYS.stream().filter(key -> bucketOf(key) == 0).limit(1).toList());
+        starts.release();
+        seconds(10);
+        slowStarts.release();
+
+        assertThat(reach(job, now -> now.getState() != State.RUNNING).getFailure())
+                .contains("history");
+        assertThat(values(KEYS.stream().filter(key -> bucketOf(key) != 0).toList()))
+                .containsOnly("good");
+    }
+
+    /** One replica misses that, and survives. No sweep takes a step until the hold is released. */
+    private Hold<Request> loseBucketAfter(Runnable missed) {
+        return loseBucketAfter(missed, false);
+    }
+
+    private Hold<Request> loseBucketAfter(Runnable missed, boolean withControl) {
+        controlNodes = 3;
+        start(5, 1);
+        store("old", KEYS);
+        store("old", List.of("other/"));
+        List<Host> doomed = new ArrayList<>(List.of(leader(0), followers(0).getLast()));
+        if (withControl) {
+            doomed.addAll(cluster.hosts().subList(0, 2));
+        }
+        List<Integer> ids = doomed.stream().map(this::id).toList();
+        Host survivor = followers(0).getFirst();
+        seconds(2);
+        survivor.crash();
+        missed.run();
+        doomed.forEach(Host::destroy);
+        survivor.start();
+        Hold<Request> starts = holdStarts();
+        new Rescuer(cluster).recover(ids);
+        return starts;
+    }
+
+    private Hold<Request> holdStarts() {
+        return hold(Request.class, request -> request.getTimestamps().getCount() > 100);
+    }
+
+    private void loseWithoutSurvivor() {
+        List<Host> holders =
+                List.of(leader(0), followers(0).getFirst(), followers(0).getLast());
+        holders.forEach(Script::restartEmpty);
+        seconds(5);
+        new Rescuer(cluster).recover();
+        awaitRest();
+    }
+
+    private void refill(Range range, long backup, List<String> keys) {
+        ClusterJob job = submit(ClusterJob.newBuilder()
+                .setAttended(true)
+                .setRestore(RestorePlan.newBuilder()
+                        .setUrl("backup")
+                        .setBackupTimestamp(backup)
+                        .addRanges(KeyGap.newBuilder().setFirst(range.first()).setLast(range.last()))));
+        reach(job, now -> now.getRestore().getPhase() == RestorePlan.Phase.LOADING);
+        send(LoadPage.request(
+                keys.stream()
+                        .map(Recorded::encode)
+                        .sorted(Keys.ORDER)
+                        .map(key -> Response.Entry.newBuilder()
+                                .setKey(key)
+                                .setValue(ByteString.copyFromUtf8("old"))
+                                .build())
+                        .toList(),
+                job.getRound()));
+        order(JobOrder.newBuilder().setRound(job.getRound()).setFinish(JobProgress.getDefaultInstance()));
+        end(job);
+    }
+}

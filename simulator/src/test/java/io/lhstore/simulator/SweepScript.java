@@ -1,0 +1,100 @@
+package io.lhstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.client.engine.Txn;
+import io.lhstore.client.engine.Writes;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.ClusterJob.State;
+import io.lhstore.protocol.wire.JobOrder;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.SweepPlan;
+import io.lhstore.protocol.wire.SweepTask;
+import io.lhstore.protocol.wire.SweepTask.Action;
+import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.World;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.NullMarked;
+
+/** The history can't know of a sweep's writes, so these tests read and write behind its back. */
+@NullMarked
+abstract class SweepScript extends Script {
+    static final String ABSENT = "absent";
+
+    static SweepTask.Builder task(Action action) {
+        return SweepTask.newBuilder().setAction(action).setRowPrefix(ByteString.copyFromUtf8("site"));
+    }
+
+    static List<String> keys(String prefix, int count) {
+        return IntStream.range(0, count).mapToObj(i -> prefix + i + "/").toList();
+    }
+
+    int bucketOf(String key) {
+        return cluster.layout.owner(Keys.hash(Recorded.encode(key)));
+    }
+
+    Host leaderOf(String key) {
+        return leader(bucketOf(key));
+    }
+
+    void store(String value, List<String> keys) {
+        Writes writes = new Writes();
+        keys.forEach(key -> writes.put(Recorded.encode(key), ByteString.copyFromUtf8(value)));
+        await(on(someone, () -> someone.engine.begin().commit(writes)));
+    }
+
+    List<String> values(List<String> keys) {
+        Txn snapshot = someone.engine.begin();
+        return await(on(
+                        someone,
+                        () -> snapshot.get(keys.stream().map(Recorded::encode).toList())
+                                .whenComplete((_, _) -> snapshot.close())))
+                .stream()
+                .map(value -> value.map(ByteString::toStringUtf8).orElse(ABSENT))
+                .toList();
+    }
+
+    List<ClusterJob> order(JobOrder.Builder order) {
+        return send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setJob(order)))
+                .getJobsList();
+    }
+
+    ClusterJob submit(SweepTask.Builder task) {
+        return submit(ClusterJob.newBuilder().setSweep(SweepPlan.newBuilder().setTask(task)));
+    }
+
+    ClusterJob submit(ClusterJob.Builder job) {
+        JobOrder.Builder order = JobOrder.newBuilder();
+        order.setRound(
+                order(order).stream().mapToLong(ClusterJob::getRound).max().orElse(0));
+        order.setSubmit(job);
+        return order(order).stream()
+                .max(Comparator.comparingLong(ClusterJob::getId))
+                .orElseThrow();
+    }
+
+    ClusterJob reach(ClusterJob job, Predicate<ClusterJob> wanted) {
+        for (long end = world.now() + Simulation.PATIENCE; ; world.run(100 * World.MILLI)) {
+            ClusterJob now = order(JobOrder.newBuilder()).stream()
+                    .filter(any -> any.getId() == job.getId())
+                    .findAny()
+                    .orElseThrow();
+            if (wanted.test(now)) {
+                return now;
+            }
+            assertThat(world.now()).as(now.toString()).isLessThan(end);
+        }
+    }
+
+    ClusterJob end(ClusterJob job) {
+        ClusterJob end = reach(job, now -> now.getState() != State.RUNNING);
+        assertThat(end.getState()).as(end.getFailure()).isEqualTo(State.DONE);
+        return end;
+    }
+}
