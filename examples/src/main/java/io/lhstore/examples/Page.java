@@ -1,5 +1,7 @@
 package io.lhstore.examples;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -40,9 +42,9 @@ final class Page {
                     Jsoup.parse(new ByteArrayInputStream(html), null, url).getElementsByTag("a")) {
                 // To resolve a URL costs more than to parse it, and most links repeat an earlier one.
                 String href = withoutFragment(link.attr("href"));
-                String target = !href.isEmpty() && seen.add(href) ? withoutFragment(link.absUrl("href")) : "";
+                String target = !href.isEmpty() && seen.add(href) ? whole(withoutFragment(link.absUrl("href"))) : "";
                 if (target.startsWith("http") && target.length() <= LONGEST_URL && !target.equals(url)) {
-                    links.computeIfAbsent(target, unused -> shortened(link.text()));
+                    links.computeIfAbsent(target, unused -> shortened(whole(link.text())));
                 }
             }
         } catch (IOException e) {
@@ -62,6 +64,11 @@ final class Page {
         Map<String, String> links = new TreeMap<>();
         formatted.lines().map(line -> line.split("\t", 2)).forEach(link -> links.put(link[0], link[1]));
         return links;
+    }
+
+    /** An entity may stand for half of a surrogate pair, which no key can hold. */
+    private static String whole(String text) {
+        return new String(text.getBytes(UTF_8), UTF_8);
     }
 
     private static String withoutFragment(String url) {

@@ -125,6 +125,13 @@ class IndexerTest {
         assertThat(indexer.lookUp(SITE + "kept").inLinks()).isEmpty();
     }
 
+    @Test
+    void halfASurrogatePairInALinkBecomesAQuestionMark() {
+        put("halves", "<a href='half&#xD83D;.html'>half &#xD83D;</a>");
+        settle();
+        assertThat(indexer.lookUp(SITE + "half?.html").inLinks()).containsOnlyKeys(SITE + "halves");
+    }
+
     private static void put(String name, String html) {
         pages.put(SITE + name, html.getBytes(UTF_8));
         indexer.store(SITE + name, html.getBytes(UTF_8));

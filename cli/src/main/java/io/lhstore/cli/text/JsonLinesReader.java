@@ -71,7 +71,7 @@ public final class JsonLinesReader implements Closeable {
                 started = true;
                 advance();
             }
-            line = json.currentLocation().getLineNr();
+            line = followingLine();
             if (unreadable != null) {
                 throw unreadable;
             } else if (following == null) {
@@ -83,9 +83,9 @@ public final class JsonLinesReader implements Closeable {
             // An unescaped quote can end an object early, so it counts only if nothing follows on its line.
             int lastLine = json.currentLocation().getLineNr();
             advance();
-            if (json.currentLocation().getLineNr() == lastLine && unreadable != null) {
+            if (followingLine() == lastLine && unreadable != null) {
                 throw unreadable;
-            } else if (json.currentLocation().getLineNr() == lastLine && following != null) {
+            } else if (followingLine() == lastLine && following != null) {
                 throw new BadInputException(ONE_OBJECT);
             }
             return cell;
@@ -105,6 +105,11 @@ public final class JsonLinesReader implements Closeable {
     @Override
     public void close() throws IOException {
         json.close();
+    }
+
+    /** The parser reads the line break after a number with it. */
+    private int followingLine() {
+        return (unreadable == null ? json.currentTokenLocation() : json.currentLocation()).getLineNr();
     }
 
     private void advance() throws IOException {

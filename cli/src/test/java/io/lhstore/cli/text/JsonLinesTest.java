@@ -16,6 +16,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JsonLinesTest {
     private static final String CLEAN = """
@@ -41,6 +42,16 @@ class JsonLinesTest {
         for (String saved : List.of(
                 CLEAN, "\uFEFF" + CLEAN, CLEAN.replace("\n", "\r\n"), CLEAN.replace("\n", "\n \n\n"), CLEAN.strip())) {
             assertThat(write(read(saved.getBytes(UTF_8)))).asString(UTF_8).isEqualTo(CLEAN);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"12", "{\"row\":\"a\",\"value\":\"b\"} 12"})
+    void aLineThatEndsInANumberIsTheBadOne(String bad) throws IOException {
+        byte[] file = (bad + "\n{\"row\":\"a\",\"value\":\"b\"}\n").getBytes(ISO_8859_1);
+        try (JsonLinesReader reader = new JsonLinesReader(new ByteArrayInputStream(file))) {
+            assertThatThrownBy(reader::next).hasMessageContaining("one object a line");
+            assertThat(reader.line()).isEqualTo(1);
         }
     }
 
