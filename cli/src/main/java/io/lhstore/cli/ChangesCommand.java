@@ -107,6 +107,7 @@ final class ChangesCommand implements Callable<Integer> {
         try (Store store = cluster.connect();
                 JsonLinesWriter out = new JsonLinesWriter(new Stdout())) {
             long since = from.moment().timestamp(store);
+            requireOwnHistory(store, since);
             // While it is open, clean-up does not pass it.
             try (Snapshot earlier = since == 0 ? null : store.snapshotAt(since)) {
                 if (earlier != null) {
@@ -119,6 +120,16 @@ final class ChangesCommand implements Callable<Integer> {
                 }
             }
             return Exit.DONE;
+        }
+    }
+
+    /** Comes before the snapshot opens, or a follower that is refused at each restart would stop clean-up. */
+    private void requireOwnHistory(Store store, long since) {
+        try (Snapshot now = store.snapshot()) {
+            from.requireHistoryOf(now);
+            if (from.bare() && since <= now.timestamp()) {
+                now.changes(since, Scan.all()).close();
+            }
         }
     }
 
