@@ -69,8 +69,8 @@ final class RocksRows implements Rows, AutoCloseable {
     private final DeadRanges dead = new DeadRanges();
     private final List<RangeExport> exports = new CopyOnWriteArrayList<>();
 
-    /** Guarded by {@link #exports}. */
-    private long safePoint;
+    /** Raised only with the lock of {@link #exports}. */
+    private volatile long safePoint;
 
     private long floor;
     private volatile boolean isCleaning;
@@ -190,12 +190,17 @@ final class RocksRows implements Rows, AutoCloseable {
 
     @Override
     public Export export(Range range) {
-        return export(range, false);
+        return export(range, RangeExport.Kind.EXACT);
+    }
+
+    @Override
+    public Export copy(Range range) {
+        return export(range, RangeExport.Kind.COPY);
     }
 
     @Override
     public Export commits(Range range) {
-        return export(range, true);
+        return export(range, RangeExport.Kind.COMMITS);
     }
 
     @Override
@@ -208,11 +213,11 @@ final class RocksRows implements Rows, AutoCloseable {
         deletionsFrom = commit;
     }
 
-    private Export export(Range range, boolean commitsOnly) {
+    private Export export(Range range, RangeExport.Kind kind) {
         return database.call(() -> {
             synchronized (exports) {
                 RangeExport export = new RangeExport(
-                        database, reader, values, range, writer.pin(), safePoint, commitsOnly, exports::remove);
+                        database, reader, values, writer, range, kind, () -> safePoint, exports::remove);
                 exports.add(export);
                 return export;
             }

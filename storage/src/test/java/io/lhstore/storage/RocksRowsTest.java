@@ -246,6 +246,27 @@ class RocksRowsTest extends RowsContract {
     }
 
     @Test
+    void spaceComesBackBesideASlowCopy() throws InterruptedException {
+        Random random = new Random(1);
+        writeAll(4000, i -> new Version(key("row" + i, ""), 9, 10, noise(random, 10_000)));
+        try (Rows.Export copy = rows.copy(Range.of(0, 2))) {
+            assertThat(copy.next(1)).hasSize(1);
+            writeAll(3000, i -> version(key("row" + i, ""), 20, null));
+            rows.flush();
+            rows.collect(1L << 40);
+            assertThat(copy.next(1)).hasSize(1);
+
+            // Moved values need the safe point to pass them too.
+            for (long round = 2; round < 200 && metric("rows_value_file_bytes") > 20 << 20; round++) {
+                rows.collect(round << 40);
+                assertThat(copy.next(1)).hasSize(1);
+                Thread.sleep(50);
+            }
+            assertThat(metric("rows_value_file_bytes")).isLessThanOrEqualTo(20 << 20);
+        }
+    }
+
+    @Test
     void spaceComesBackAfterAMoveOfOneHugeRow() throws InterruptedException {
         ByteString value = noise(new Random(1), 100_000);
         for (int i = 0; i < 2500; i++) {

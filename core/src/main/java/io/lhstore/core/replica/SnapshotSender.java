@@ -153,7 +153,8 @@ final class SnapshotSender {
             Range range = replica.range();
             if (range != null) {
                 reading = true;
-                context.rows.export(range, opened -> {
+                // Its rows may run ahead of the state. Each part so brings the safe point, and the log catches up.
+                context.rows.copy(range, opened -> {
                     export = opened;
                     doneReading();
                     proceed();

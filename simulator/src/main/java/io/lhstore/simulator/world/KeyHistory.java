@@ -4,6 +4,7 @@ import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.CommitMarker;
 import io.lhstore.core.io.RowChange.RollbackMarker;
 import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.protocol.Notices;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +61,7 @@ record KeyHistory(List<Version> versions, List<RollbackMarker> markers, List<Com
         Version oldestNeeded = read(safePoint);
         List<Version> kept = new ArrayList<>(versions);
         kept.removeIf(version -> version.commit() < safePoint
-                && (!version.equals(oldestNeeded) || (version.value() == null && version.commit() < deletionsFrom)));
+                && (!version.equals(oldestNeeded) || (version.value() == null && (version.commit() < deletionsFrom || Notices.isInternal(version.key())))));
         List<RollbackMarker> keptMarkers = new ArrayList<>(markers);
         keptMarkers.removeIf(marker -> marker.start() < safePoint);
         return new KeyHistory(

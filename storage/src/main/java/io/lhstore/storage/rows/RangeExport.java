@@ -8,6 +8,7 @@ import io.lhstore.core.io.RowChange.RollbackMarker;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.storage.record.Note;
 import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
@@ -20,6 +21,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
@@ -27,8 +29,22 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 
-/** A range at a RocksDB snapshot: key by key, each key's versions oldest first, and then the markers. */
+/**
+ * A range at a RocksDB snapshot: key by key, each key's versions oldest first, and then the markers. That holds the whole
+ * node's floor, so a copy moves on to newer snapshots as the safe point rises.
+ */
 public final class RangeExport implements Rows.Export {
+    public enum Kind {
+        EXACT,
+        COPY,
+        COMMITS
+    }
+
+    private record Basis(RowWriter.Pinned pinned, long safePoint) {}
+
+    /** How far the safe point rises before a copy moves on, which takes a drain. */
+    private static final long RENEWAL = Timestamps.ofMillis(5000);
+
     private static final int CHANGE_OVERHEAD_BYTES = 16;
     private static final int WINDOW_VERSIONS = 1024;
 
@@ -36,10 +52,12 @@ public final class RangeExport implements Rows.Export {
     private final VersionReader reader;
     private final ValueLog values;
     private final Range range;
-    private final RowWriter.Pinned pinned;
-    private final long safePoint;
-    private final boolean commitsOnly;
+    private final RowWriter writer;
+    private final Kind kind;
+    private final LongSupplier safePoint;
     private final Consumer<RangeExport> onClose;
+
+    private volatile Basis basis;
 
     /** Made on first use, so that the opening waits for neither a drain nor the disk. */
     private @Nullable Cursor cursor;
@@ -50,28 +68,30 @@ public final class RangeExport implements Rows.Export {
             Database database,
             VersionReader reader,
             ValueLog values,
+            RowWriter writer,
             Range range,
-            RowWriter.Pinned pinned,
-            long safePoint,
-            boolean commitsOnly,
+            Kind kind,
+            LongSupplier safePoint,
             Consumer<RangeExport> onClose) {
         this.database = database;
         this.reader = reader;
         this.values = values;
         this.range = range;
-        this.pinned = pinned;
+        this.writer = writer;
         this.safePoint = safePoint;
-        this.commitsOnly = commitsOnly;
+        this.kind = kind;
         this.onClose = onClose;
+        basis = new Basis(writer.pin(), safePoint.getAsLong());
     }
 
     /** A snapshot alone keeps neither older versions readable nor the files of large values. */
     public long floorLimit() {
-        return Math.min(safePoint - 1, pinned.stamp() + 1);
+        Basis now = basis;
+        return Math.min(now.safePoint - 1, now.pinned.stamp() + 1);
     }
 
     public boolean mayReadValuesAt(long position) {
-        return !commitsOnly && range.contains(position);
+        return kind != Kind.COMMITS && range.contains(position);
     }
 
     @Override
@@ -84,11 +104,21 @@ public final class RangeExport implements Rows.Export {
             throw new IllegalStateException("The export is closed");
         }
         if (cursor == null) {
-            cursor = new Cursor(Staging.join(pinned.snapshot()));
+            cursor = new Cursor(Database.startOf(range), Database.startOf(range));
         }
+        boolean commitsOnly = kind == Kind.COMMITS;
+        boolean renews = kind == Kind.COPY && safePoint.getAsLong() - basis.safePoint >= RENEWAL;
         List<RowChange> changes = new ArrayList<>();
         long size = 0;
-        for (Stored stored; size < bytes && (stored = cursor.nextVersion()) != null; ) {
+        while (size < bytes) {
+            if (renews && cursor.isBetweenKeys()) {
+                cursor = renewed(cursor);
+                renews = false;
+            }
+            Stored stored = cursor.nextVersion();
+            if (stored == null) {
+                break;
+            }
             RowChange change =
                     commitsOnly ? new CommitMarker(stored.key, stored.start(), stored.commit()) : load(stored);
             changes.add(change);
@@ -108,6 +138,26 @@ public final class RangeExport implements Rows.Export {
         return changes;
     }
 
+    /** After a clear, only the old snapshot still has the range. */
+    private Cursor renewed(Cursor old) throws RocksDBException {
+        byte[] end = Database.after(range.last());
+        boolean hasKeys = Database.hasEntry(old.keys);
+        byte[] keysFrom = hasKeys ? old.keys.key() : end;
+        // Commit markers stand in for versions that have gone meanwhile, so none may be skipped while versions are to come.
+        byte[] notesFrom = hasKeys ? Database.startOf(range) : Database.hasEntry(old.notes) ? old.notes.key() : end;
+        long newSafePoint = safePoint.getAsLong();
+        RowWriter.Pinned before = basis.pinned;
+        RowWriter.Pinned pinned = writer.pinUnlessCleared(range, before.stamp());
+        if (pinned == null) {
+            return old;
+        }
+        old.close();
+        cursor = null;
+        basis = new Basis(pinned, newSafePoint);
+        release(before);
+        return new Cursor(keysFrom, notesFrom);
+    }
+
     private Version load(Stored stored) {
         Version version = stored.load(values);
         if (version == null) {
@@ -121,20 +171,24 @@ public final class RangeExport implements Rows.Export {
         database.ifOpen(this::release);
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // Where the drain failed, there is no snapshot to release.
     public synchronized void release() {
         if (!released) {
             released = true;
             if (cursor != null) {
                 cursor.close();
             }
-            pinned.snapshot().thenAccept(database.rocks::releaseSnapshot);
+            release(basis.pinned);
             onClose.accept(this);
         }
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // Where the drain failed, there is no snapshot to release.
+    private void release(RowWriter.Pinned pinned) {
+        pinned.snapshot().thenAccept(database.rocks::releaseSnapshot);
+    }
+
     private final class Cursor {
-        private final Snapshot snapshot;
+        private final Snapshot snapshot = Staging.join(basis.pinned.snapshot());
         private final View view;
         private final Slice notesEnd = new Slice(Database.after(range.last()));
         private final ReadOptions notesOptions = new ReadOptions().setIterateUpperBound(notesEnd);
@@ -149,13 +203,16 @@ public final class RangeExport implements Rows.Export {
         /** RocksDB finds versions only from newer to older. These are the last stamps of the key's other windows. */
         private final LongArrayList laterWindows = new LongArrayList();
 
-        Cursor(Snapshot snapshot) {
-            this.snapshot = snapshot;
+        Cursor(byte[] keysFrom, byte[] notesFrom) {
             view = View.until(Database.after(range.last()), snapshot);
             keys = database.rocks.newIterator(view.options.setFillCache(false));
             notes = database.rocks.newIterator(database.notes, notesOptions.setSnapshot(snapshot));
-            keys.seek(Database.startOf(range));
-            notes.seek(Database.startOf(range));
+            keys.seek(keysFrom);
+            notes.seek(notesFrom);
+        }
+
+        boolean isBetweenKeys() {
+            return window.isEmpty() && laterWindows.isEmpty();
         }
 
         @Nullable
@@ -188,7 +245,7 @@ public final class RangeExport implements Rows.Export {
                     }
                     window.addFirst(version);
                 }
-                version = version.commit() < safePoint ? null : reader.at(key, version.stamp() - 1, snapshot);
+                version = version.commit() < basis.safePoint ? null : reader.at(key, version.stamp() - 1, snapshot);
             }
         }
 

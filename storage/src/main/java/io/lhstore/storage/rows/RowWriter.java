@@ -420,7 +420,12 @@ public final class RowWriter {
         }
     }
 
-    public synchronized Pinned pin() {
+    /** Null if any of the range was cleared after that stamp, which the floor must not have passed. */
+    synchronized @Nullable Pinned pinUnlessCleared(Range range, long since) {
+        return clears.since(since).anyMatch(range::overlaps) ? null : pin();
+    }
+
+    synchronized Pinned pin() {
         rotate();
         return new Pinned(stamp, staging.afterDrain(database.rocks::getSnapshot));
     }
