@@ -205,8 +205,11 @@ public abstract class RowsContract {
                 .filter(Version.class::isInstance)
                 .map(Version.class::cast)
                 .toList();
-        assertThat(versions).map(Version::key).containsExactlyElementsOf(
-                within(Range.ALL, manyRows(300, 10, "old")).stream().map(Version::key).toList());
+        assertThat(versions)
+                .map(Version::key)
+                .containsExactlyElementsOf(within(Range.ALL, manyRows(300, 10, "old")).stream()
+                        .map(Version::key)
+                        .toList());
         assertThat(versions.subList(begun.size() + 1, versions.size())).allMatch(version -> version.commit() == 20);
     }
 

@@ -61,7 +61,9 @@ record KeyHistory(List<Version> versions, List<RollbackMarker> markers, List<Com
         Version oldestNeeded = read(safePoint);
         List<Version> kept = new ArrayList<>(versions);
         kept.removeIf(version -> version.commit() < safePoint
-                && (!version.equals(oldestNeeded) || (version.value() == null && (version.commit() < deletionsFrom || Notices.isInternal(version.key())))));
+                && (!version.equals(oldestNeeded)
+                        || (version.value() == null
+                                && (version.commit() < deletionsFrom || Notices.isInternal(version.key())))));
         List<RollbackMarker> keptMarkers = new ArrayList<>(markers);
         keptMarkers.removeIf(marker -> marker.start() < safePoint);
         return new KeyHistory(

@@ -216,10 +216,12 @@ public final class MemoryRows implements Rows {
 
     @Override
     public Export commits(Range range) {
-        return export(within(range).values().stream()
-                .flatMap(history -> history.versions().reversed().stream())
-                .<RowChange>map(version -> new CommitMarker(version.key(), version.start(), version.commit()))
-                .toList(), _ -> {});
+        return export(
+                within(range).values().stream()
+                        .flatMap(history -> history.versions().reversed().stream())
+                        .<RowChange>map(version -> new CommitMarker(version.key(), version.start(), version.commit()))
+                        .toList(),
+                _ -> {});
     }
 
     /** Replaces the keys that a copy has yet to begin with their present state, whenever the safe point has risen. */

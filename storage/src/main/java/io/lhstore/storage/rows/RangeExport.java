@@ -143,7 +143,8 @@ public final class RangeExport implements Rows.Export {
         byte[] end = Database.after(range.last());
         boolean hasKeys = Database.hasEntry(old.keys);
         byte[] keysFrom = hasKeys ? old.keys.key() : end;
-        // Commit markers stand in for versions that have gone meanwhile, so none may be skipped while versions are to come.
+        // Commit markers stand in for versions that have gone meanwhile, so none may be skipped while versions are to
+        // come.
         byte[] notesFrom = hasKeys ? Database.startOf(range) : Database.hasEntry(old.notes) ? old.notes.key() : end;
         long newSafePoint = safePoint.getAsLong();
         RowWriter.Pinned before = basis.pinned;
