@@ -56,6 +56,21 @@ class ObserverFaultsTest extends Script {
     }
 
     @Test
+    void aWorkerGetsTheWorkOfANodeThatItCannotReach() {
+        startObserved(3);
+        Client worker = hire();
+        Host hidden = leader(0);
+        cluster.wires.cut(List.of(worker.port), List.of(hidden.port()), false);
+        cluster.wires.cut(List.of(hidden.port()), List.of(worker.port), false);
+        seconds(3);
+
+        IntStream.range(0, 60).forEach(i -> put("row" + i + "/", "1"));
+        seconds(10);
+
+        assertThat(handled).hasSize(60).doesNotHaveDuplicates();
+    }
+
+    @Test
     void idleWorkersShareTheNodesAndHardlyAsk() {
         startObserved(30);
         List<Client> crew = IntStream.range(0, 40).mapToObj(i -> hire()).toList();

@@ -19,6 +19,8 @@ final class Call {
     /** The only node that will do. Otherwise the request's key or operation picks one. */
     @Nullable
     Peer addressee;
+    /** The addressee's id, if this is a request for work, which another node can pass on. Otherwise 0. */
+    int addresseeId;
     /** Where it was last sent; null while it backs off. */
     @Nullable
     Peer peer;

@@ -41,6 +41,7 @@ public final class Feed {
         final String address;
         final Set<Long> holding = new LinkedHashSet<>();
         TakeWork.Builder news = TakeWork.newBuilder();
+        int id;
         boolean assigned;
         boolean asking;
 
@@ -160,7 +161,9 @@ public final class Feed {
         List<Member> share = share(nodes, crew);
         sources.values().forEach(source -> source.assigned = false);
         for (Member member : share) {
-            sources.computeIfAbsent(member.getAddress(), Source::new).assigned = true;
+            Source source = sources.computeIfAbsent(member.getAddress(), Source::new);
+            source.id = member.getId();
+            source.assigned = true;
         }
         sources.values().removeIf(source -> !source.assigned && !source.asking && source.holding.isEmpty());
         limit = share.isEmpty() ? 0 : (concurrency + share.size() - 1) / share.size();
@@ -231,6 +234,7 @@ public final class Feed {
                 response -> answered(source, asks, response.getWorkList()),
                 failure -> engine.timers.after(RETRY_MILLIS, () -> answered(source, asks, List.of())));
         call.addressee = engine.peer(source.address);
+        call.addresseeId = source.id;
         calls++;
         engine.calls.start(call);
     }

@@ -28,6 +28,8 @@ final class Router {
     /** Every so many failures, a call for timestamps asks the oracle itself, in case the relays can't reach it. */
     private static final int SKIP_RELAYS_EVERY = 3;
 
+    private static final int PASSED_WORK_LEVEL = 4;
+
     final KnownCluster cluster;
     private final Peers peers;
     private final Options options;
@@ -99,7 +101,7 @@ final class Router {
     /** Also writes the bucket into a keyed request. The result is suspect only if every choice is. */
     Peer choose(Call call) {
         if (call.addressee != null) {
-            return call.addressee;
+            return call.addresseeId == 0 ? call.addressee : wayTo(call.addressee, call);
         }
         if (host != null) {
             return host;
@@ -119,7 +121,15 @@ final class Router {
         } else {
             peer = call.rotation == 0 && lastHeard != null && peers.usable(lastHeard) ? lastHeard : null;
         }
-        return peer != null ? peer : anyNode(spread + call.rotation);
+        return peer != null ? peer : anyNode(spread + call.rotation, null);
+    }
+
+    /** A node that the table calls up has work to give, though this client may not reach it. */
+    private Peer wayTo(Peer addressee, Call call) {
+        boolean direct = featureLevel < PASSED_WORK_LEVEL || addressee.down || (peers.usable(addressee) && call.rotation == 0);
+        Peer peer = direct ? addressee : anyNode(spread + call.rotation, addressee);
+        call.request.getTakeWorkBuilder().setNode(peer == addressee ? 0 : call.addresseeId);
+        return peer;
     }
 
     /** Where a request for the key would go first, as far as is known. */
@@ -161,11 +171,11 @@ final class Router {
     }
 
     /** Any node forwards, and its answer tells of a newer table. */
-    private Peer anyNode(int from) {
+    private Peer anyNode(int from, @Nullable Peer avoided) {
         List<Peer> everyone = everyone();
         for (int i = 0; i < everyone.size(); i++) {
             Peer peer = everyone.get((from + i) % everyone.size());
-            if (peers.usable(peer)) {
+            if (peer != avoided && peers.usable(peer)) {
                 return peer;
             }
         }

@@ -255,7 +255,14 @@ public final class Node {
         frame.getResponsesList().forEach(response -> highWater.note(response.getTimestamp()));
         frame.getRequestsList().forEach(request -> highWater.note(request.getTimestamp()));
         frame.getResponsesList().forEach(router::answered);
-        frame.getRequestsList().forEach(request -> router.fromPeer(from, request));
+        frame.getResponsesList().forEach(dispatcher::answered);
+        for (Request request : frame.getRequestsList()) {
+            if (request.hasTakeWork()) {
+                dispatcher.servePeer(from, request);
+            } else {
+                router.fromPeer(from, request);
+            }
+        }
         for (PeerMessage message : frame.getPeerList()) {
             switch (message.getKindCase()) {
                 case REPORT -> reporter.onReport(message.getReport());

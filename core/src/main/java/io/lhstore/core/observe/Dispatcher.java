@@ -37,7 +37,8 @@ public final class Dispatcher {
     /** So small that it is never held back for lack of room, unless one key is very long. */
     private static final int ANSWER_BYTES = 32 << 10;
 
-    private record Waiter(long connection, long id, int limit, long until) {}
+    /** @param peer the node that passed its request on, or 0 if that came by the connection */
+    private record Waiter(int peer, long connection, long id, int limit, long until) {}
 
     /** One observer's work on this node. Buckets take turns, and so do workers. */
     private static final class Market {
@@ -51,6 +52,7 @@ public final class Dispatcher {
     final ShelfReaders readers = new ShelfReaders();
     private final PeerContext context;
     private final Period review;
+    private final WorkRelay relay;
     private final List<BucketJobs> buckets = new ArrayList<>();
     private final Map<String, Market> markets = new TreeMap<>();
     private final Map<Long, Job> tickets = new LinkedHashMap<>();
@@ -64,6 +66,7 @@ public final class Dispatcher {
 
     public Dispatcher(PeerContext context) {
         this.context = context;
+        relay = new WorkRelay(context, WAIT_MILLIS + WAIT_MILLIS / 5);
         review = context.every(Setting.HEARTBEAT_MILLIS);
         memoryBytes = context.settings.get(Setting.NOTIFICATION_BYTES);
         batchBytes = context.settings.getInt(Setting.BATCH_BYTES);
@@ -71,14 +74,31 @@ public final class Dispatcher {
     }
 
     public void serve(long connection, Request request) {
+        serve(0, connection, request);
+    }
+
+    public void servePeer(int peer, Request request) {
+        serve(peer, 0, request);
+    }
+
+    /** Is given every answer from another node. */
+    public void answered(Response response) {
+        relay.answered(response);
+    }
+
+    private void serve(int peer, long connection, Request request) {
         TakeWork asked = request.getTakeWork();
         asked.getHoldingList().forEach(this::renew);
         asked.getReleasedList().forEach(this::release);
         asked.getFailedList().forEach(this::fail);
-        Waiter waiter = new Waiter(connection, request.getId(), asked.getLimit(), context.now() + WAIT_MILLIS);
+        Waiter waiter = new Waiter(peer, connection, request.getId(), asked.getLimit(), context.now() + WAIT_MILLIS);
         String problem = Operation.TAKE_WORK.problem(request);
         if (problem != null) {
             answer(waiter, Response.newBuilder().setCode(Response.Code.INVALID).setDetail(problem));
+            return;
+        }
+        if (peer == 0 && asked.getNode() != 0 && asked.getNode() != context.self()) {
+            relay.pass(request, response -> answer(waiter, response));
             return;
         }
         Market market = market(asked.getObserver());
@@ -115,6 +135,7 @@ public final class Dispatcher {
         if (!review.isDue()) {
             return;
         }
+        relay.tick();
         List<BucketJobs> ended = buckets.stream().filter(BucketJobs::isOver).toList();
         ended.forEach(BucketJobs::close);
         buckets.removeIf(BucketJobs::isOver);
@@ -262,7 +283,12 @@ public final class Dispatcher {
     private void answer(Waiter waiter, Response.Builder response) {
         if (waiter.id != 0) {
             Response built = response.setId(waiter.id).build();
-            context.outbox.reply(waiter.connection, built, built, () -> answer(waiter, response));
+            Runnable again = () -> answer(waiter, response);
+            if (waiter.peer == 0) {
+                context.outbox.reply(waiter.connection, built, built, again);
+            } else {
+                context.outbox.send(waiter.peer, built, built, again);
+            }
         }
     }
 }
