@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.Coordinate;
+import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.KeyName;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.PeerMessage;
@@ -18,12 +19,14 @@ import io.lhstore.simulator.world.Wires;
 import io.lhstore.simulator.world.Wires.Port;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -76,6 +79,24 @@ class LinkFaultsTest extends Script {
         comeBack.run();
         seconds(6);
         assertAllIsServed("b");
+    }
+
+    @ParameterizedTest(name = "between {0} and {1}, {2} ms each way")
+    @CsvSource({"1,2,300", "1,3,300", "2,3,300", "1,2,600", "1,3,600", "2,3,600", "1,2,2000", "1,3,2000", "2,3,2000"})
+    void theSameHoldsForASlowLink(int one, int other, long millis) {
+        start(3, BUCKETS);
+        Set<Port> ends = Set.of(cluster.host(one).port(), cluster.host(other).port());
+        Wires.Tap late = (from, to, frame) -> {
+            if (!ends.contains(from) || !ends.contains(to)) {
+                return frame;
+            }
+            world.after(millis * MILLI, () -> cluster.wires.inject(from, to, frame));
+            return Frame.getDefaultInstance();
+        };
+        cluster.wires.tap(late);
+        seconds(6);
+        assertAllIsServed("a");
+        cluster.wires.untap(late);
     }
 
     private void assertAllIsServed(String name) {

@@ -126,7 +126,8 @@ final class Router {
 
     /** A node that the table calls up has work to give, though this client may not reach it. */
     private Peer wayTo(Peer addressee, Call call) {
-        boolean direct = featureLevel < PASSED_WORK_LEVEL || addressee.down || (peers.usable(addressee) && call.rotation == 0);
+        boolean direct =
+                featureLevel < PASSED_WORK_LEVEL || addressee.down || (peers.usable(addressee) && call.rotation == 0);
         Peer peer = direct ? addressee : anyNode(spread + call.rotation, addressee);
         call.request.getTakeWorkBuilder().setNode(peer == addressee ? 0 : call.addresseeId);
         return peer;
