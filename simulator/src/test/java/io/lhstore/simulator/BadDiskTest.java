@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.Holdup;
 import io.lhstore.protocol.wire.Request;
@@ -151,7 +150,7 @@ class BadDiskTest extends Script {
         control.forEach(Host::start);
     }
 
-    @KnownIssue("the disk is called stuck")
+    @Test
     void aDiskOnWhichScansHangIsNamed() {
         start(3, 1);
         put("row/", "value");

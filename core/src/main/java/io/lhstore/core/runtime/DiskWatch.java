@@ -16,11 +16,19 @@ public final class DiskWatch implements Workers {
     /** With less than this many reserves free, the node asks for no more replicas. */
     private static final int TIGHT_RESERVES = 2;
 
+    /** One piece of bulk work may take long on a sound disk, as a flush does. */
+    private static final long BULK_STALL_MILLIS = 300_000;
+
     private static final class Queue {
+        final long stallMillis;
         int outstanding;
         long movedAt;
         /** How long the last work took, or 0 if the lane has been empty since. */
         long lastMillis;
+
+        Queue(long stallMillis) {
+            this.stallMillis = stallMillis;
+        }
     }
 
     private final Workers workers;
@@ -42,19 +50,15 @@ public final class DiskWatch implements Workers {
         reserveBytes = settings.get(Setting.DISK_RESERVE_BYTES);
         stallMillis = settings.get(Setting.DISK_STALL_MILLIS);
         eraseMillis = settings.get(Setting.ERASE_MILLIS);
-        // Bulk work may take any time.
-        queues.put(Lane.LOG, new Queue());
-        queues.put(Lane.WRITE, new Queue());
-        queues.put(Lane.READ, new Queue());
+        queues.put(Lane.LOG, new Queue(stallMillis));
+        queues.put(Lane.WRITE, new Queue(stallMillis));
+        queues.put(Lane.READ, new Queue(stallMillis));
+        queues.put(Lane.BULK, new Queue(Math.max(stallMillis, BULK_STALL_MILLIS)));
     }
 
     @Override
     public <T> void run(Lane lane, Supplier<T> work, Consumer<T> done) {
-        Queue queue = queues.get(lane);
-        if (queue == null) {
-            workers.run(lane, work, done);
-            return;
-        }
+        Queue queue = Objects.requireNonNull(queues.get(lane));
         if (queue.outstanding++ == 0) {
             queue.movedAt = clock.now();
         }
@@ -83,7 +87,7 @@ public final class DiskWatch implements Workers {
         }
         stuck = clock.now() - rowsWellAt > stallMillis;
         for (Queue queue : queues.values()) {
-            stuck |= queue.outstanding > 0 && clock.now() - queue.movedAt > stallMillis;
+            stuck |= queue.outstanding > 0 && clock.now() - queue.movedAt > queue.stallMillis;
         }
     }
 
