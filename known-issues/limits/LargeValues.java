@@ -6,25 +6,29 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Arguments: writers, seconds. Each writes a value of 8 MiB to a key of its own, again and again. */
+/** Arguments: writers, seconds. Each has a store, and writes a value of 8 MiB to a key of its own, again and again. */
 public class LargeValues {
     public static void main(String[] arguments) throws InterruptedException {
         byte[] value = new byte[8 << 20];
         new Random(1).nextBytes(value);
         AtomicInteger committed = new AtomicInteger();
         AtomicInteger failed = new AtomicInteger();
-        try (Store store = Store.builder()
-                .addresses(System.getenv("LHSTORE_CLUSTER"))
-                .timeout(Duration.ofSeconds(20))
-                .connect()) {
+        List<Store> stores = Stream.generate(() -> Store.builder()
+                        .addresses(System.getenv("LHSTORE_CLUSTER"))
+                        .timeout(Duration.ofSeconds(20))
+                        .connect())
+                .limit(Integer.parseInt(arguments[0]))
+                .toList();
+        try {
             long end = System.nanoTime()
                     + Duration.ofSeconds(Long.parseLong(arguments[1])).toNanos();
-            List<Thread> writers = IntStream.range(0, Integer.parseInt(arguments[0]))
+            List<Thread> writers = IntStream.range(0, stores.size())
                     .mapToObj(writer -> Thread.startVirtualThread(() -> {
                         while (System.nanoTime() < end) {
                             try {
-                                store.transact(tx -> {
+                                stores.get(writer).transact(tx -> {
                                     tx.put(Key.of("page" + writer, "content"), value);
                                     return null;
                                 });
@@ -39,6 +43,8 @@ public class LargeValues {
             for (Thread writer : writers) {
                 writer.join();
             }
+        } finally {
+            stores.forEach(Store::close);
         }
         System.out.println("result committed=" + committed + " failed=" + failed);
     }

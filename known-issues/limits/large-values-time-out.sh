@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# For 25 s, 48 writers each write one value of 8 MiB again and again, on four cores. Control: two writers.
+# For 25 s, 48 writers with a Store each write one value of 8 MiB again and again, on four cores. Control: two writers.
 # Right: they take turns, so none reaches its timeout of 20 s.
 . "$(dirname "$0")/../lib/lib.sh"
 . "$FAULTS/client-lib.sh"

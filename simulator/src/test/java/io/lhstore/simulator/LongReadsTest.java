@@ -58,6 +58,28 @@ class LongReadsTest extends Script {
     }
 
     @Test
+    void shortPrewritesPassLongOnesWithinAShare() {
+        settings = settings.with(Setting.BACKLOG_BYTES, 100_000);
+        start(3, 1);
+        Host forwarder = followers(0).getFirst();
+        long start = timestamp();
+        Hold<Request> slow =
+                hold(Request.class, request -> request.getKey().size() > 8000).from(forwarder.port());
+        List<CompletableFuture<Response>> large = IntStream.range(0, 20)
+                .mapToObj(i -> ask(forwarder, prewrite("k".repeat(8000) + i + "/", start, "p/", "value")))
+                .toList();
+        assertThat(await(large.getLast()).getCode()).isEqualTo(Code.OVERLOADED);
+
+        List<Code> codes = IntStream.range(0, 6)
+                .mapToObj(i -> await(ask(forwarder, prewrite(i + "/", start, "p/", "v".repeat(1000)))))
+                .map(Response::getCode)
+                .toList();
+        slow.release();
+
+        assertThat(codes).containsExactly(Code.OK, Code.OK, Code.OK, Code.OK, Code.OK, Code.OVERLOADED);
+    }
+
+    @Test
     void aPageEndsWhenItsGapsFillIt() {
         settings = settings.with(Setting.BATCH_BYTES, 20_000).with(Setting.LOCK_EXPIRY_MILLIS, 30_000);
         start(3, 1);

@@ -20,6 +20,11 @@ public final class Admission {
     /** The limit on requests allows for this much of each. */
     private static final int SHORT_REQUEST_BYTES = 512;
 
+    /** Prewrites up to this size may pass the backlog, by one part in so many of its limit. */
+    private static final int SHORT_PREWRITE_BYTES = 4 << 10;
+
+    private static final int PASSING_PARTS = 16;
+
     private final Context context;
     private final long requestLimit;
     private final long backlogLimit;
@@ -28,6 +33,7 @@ public final class Admission {
     private final StartDelay startDelay;
     private long tickedAt;
     private long requests;
+    private long passedBytes;
 
     /** Apart, so that no kind of work takes the room of another. */
     private final Object2LongOpenHashMap<Operation.Stage> bytesByStage = new Object2LongOpenHashMap<>();
@@ -78,7 +84,7 @@ public final class Admission {
         int bytes = bytesOf(request);
         long before = bytesByStage.addTo(stage, bytes);
         boolean backlogged = stage == Operation.Stage.LOCK
-                ? before + context.backlogBytes() > backlogLimit
+                ? !admitsLock(bytes, before)
                 : bytes > 0 && before > backlogLimit * (stage == Operation.Stage.FINISH ? 2 : 1);
         if (stage == Operation.Stage.READ || stage == Operation.Stage.LOCK) {
             startDelay.countRequest();
@@ -91,6 +97,18 @@ public final class Admission {
             call.reply(Code.OVERLOADED, "node " + context.self() + " is overloaded");
         }
         return !call.isAnswered();
+    }
+
+    /** A large transaction has a thousand prewrites waiting for any room that comes free, and a small one has one. */
+    private boolean admitsLock(int bytes, long inProgressBytes) {
+        if (inProgressBytes + context.backlogBytes() <= backlogLimit) {
+            passedBytes = 0;
+            return true;
+        } else if (bytes > SHORT_PREWRITE_BYTES || passedBytes > backlogLimit / PASSING_PARTS) {
+            return false;
+        }
+        passedBytes += bytes + SHORT_REQUEST_BYTES;
+        return true;
     }
 
     /** Reads and turns wait for locks, so they must leave room for the prewrites that the locks' owners still need. */
