@@ -14,7 +14,7 @@ A backfill is a job, and a backup has no jobs.
 
 ## Fix
 
-The backup's plan records the running backfills, and each part has the keys that they still owe as notifications (`Backfill`). The position is read before the snapshot, so keys near it are notified twice. For `--at` it is unknown, and all are notified. Not mended: `--at` a snapshot in the middle of a backfill that has ended since.
+The backup's plan records the running backfills, and each part has the keys that they still owe as notifications (`Backfill`). The position is read before the snapshot, so keys near it are notified twice. For `--at` it is unknown, and all are notified.
 
 ## Test
 

@@ -20,7 +20,6 @@ public class Known {
             switch (a[0]) {
                 case "define" -> store.observers().define("index", "content");
                 case "pages" -> pages(Integer.parseInt(a[1]), Integer.parseInt(a[2]), Integer.parseInt(a[3]));
-                case "buckets" -> buckets();
                 case "drain" -> drain(Set.of(a[1].split(",")));
                 case "commit-and-kill" -> {
                     put(Key.of(a[1], ""), "acknowledged");
@@ -47,18 +46,6 @@ public class Known {
                 return null;
             });
         }
-    }
-
-    /** For each bucket: its number, a row, and its nodes. */
-    static void buckets() {
-        Map<Integer, String> lines = new TreeMap<>();
-        for (int i = 1; i <= 150; i++) {
-            Location at = store.admin().locate(("k" + i).getBytes(UTF_8));
-            StringBuilder line = new StringBuilder(at.bucket() + " k" + i);
-            at.replicas().forEach(replica -> line.append(" " + replica.id()));
-            lines.putIfAbsent(at.bucket(), line.toString());
-        }
-        lines.values().forEach(System.out::println);
     }
 
     /** Runs the observer until it is idle. Prints the pages, those with no run, and how many of 200 such are outside those buckets. */

@@ -1,7 +1,6 @@
 package io.lhstore.backup;
 
 import com.google.protobuf.ByteString;
-import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.SweepPlans;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -20,10 +19,13 @@ import java.util.List;
 record Backfill(String observer, String rowPrefix, String columnPrefix, long writtenBefore, long position) {
     private static final int FEATURE_LEVEL = 4;
 
-    /** @param earlier the table as it was before the snapshot if {@code fresh}, and otherwise at any later time */
-    static List<Backfill> of(Layout earlier, long snapshot, boolean fresh) {
-        List<Backfill> running = earlier.jobs().stream()
-                .filter(SweepPlans::isRunning)
+    /** @param jobs as they were before the snapshot if {@code fresh}, and otherwise at any later time */
+    static List<Backfill> of(List<ClusterJob> jobs, int featureLevel, long snapshot, boolean fresh) {
+        List<Backfill> running = jobs.stream()
+                .filter(job -> SweepPlans.isRunning(job)
+                        || (!fresh
+                                && job.getSweep().getEnded() != 0
+                                && SweepPlans.wasUnderWay(job.getSweep(), snapshot)))
                 .map(ClusterJob::getSweep)
                 .filter(plan -> plan.getTask().getAction() == SweepTask.Action.BACKFILL
                         && !plan.getTask().getDryRun()
@@ -37,7 +39,7 @@ record Backfill(String observer, String rowPrefix, String columnPrefix, long wri
                         plan.getWrittenBefore() == 0 ? snapshot : plan.getWrittenBefore(),
                         fresh ? plan.getPosition() : 0))
                 .toList();
-        if (!running.isEmpty() && earlier.featureLevel() < FEATURE_LEVEL) {
+        if (!running.isEmpty() && featureLevel < FEATURE_LEVEL) {
             throw new IllegalArgumentException("nothing was backed up, since older nodes would leave out the rest of"
                     + " the running backfill: wait for its end, or finish upgrading the nodes");
         }

@@ -146,7 +146,13 @@ final class BackupJob {
                 layout.buckets(),
                 observers(snapshot),
                 earlier == null ? null : Parent.of(earlier.links().getFirst(), archive),
-                Backfill.of(layout, snapshot.timestamp(), job.getBackup().getTimestamp() == 0));
+                backfills(layout, snapshot));
+    }
+
+    private List<Backfill> backfills(Layout layout, Snapshot snapshot) {
+        boolean fresh = job.getBackup().getTimestamp() == 0;
+        List<ClusterJob> jobs = fresh ? layout.jobs() : store.admin().copying().jobsSince(snapshot.timestamp(), layout);
+        return Backfill.of(jobs, layout.featureLevel(), snapshot.timestamp(), fresh);
     }
 
     /** Each bucket answers for its own history. Asking one first leaves the place empty if the chain has ended. */

@@ -11,8 +11,9 @@ import org.junit.jupiter.api.Test;
 class BackfillTest {
     @Test
     void aBackupDuringABackfillIsRefusedWhileOlderNodesWouldLeaveItOut() {
-        assertThat(Backfill.of(backfilling(4), 1, true)).hasSize(1);
-        assertThatThrownBy(() -> Backfill.of(backfilling(3), 1, true)).hasMessageContaining("finish upgrading");
+        assertThat(Backfill.of(backfilling(4).jobs(), 4, 1, true)).hasSize(1);
+        assertThatThrownBy(() -> Backfill.of(backfilling(3).jobs(), 3, 1, true))
+                .hasMessageContaining("finish upgrading");
     }
 
     private static Layout backfilling(int featureLevel) {

@@ -10,7 +10,6 @@ import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.admin.Sweep;
 import io.lhstore.client.testing.Crashes;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.server.LocalCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,7 +62,7 @@ class ObserverBackupTest {
         assertAllPendingAfterRestore();
     }
 
-    @KnownIssue("the pending keys")
+    @Test
     void aBackupOfASnapshotInsideABackfillThatHasEndedHasTheRestOfIt() {
         try (LocalCluster cluster = cluster("first");
                 Store store = cluster.builder().connect()) {
@@ -75,8 +74,10 @@ class ObserverBackupTest {
                 long timestamp = inside.timestamp();
                 commit.complete(false);
                 store.admin().sweeps().await(backfill.id(), _ -> {});
-                await().atMost(Duration.ofMinutes(2))
-                        .until(() -> store.admin().status().sweeps().isEmpty());
+                // Until it has left the table.
+                while (store.admin().sweeps().list().stream().anyMatch(sweep -> sweep.id() == backfill.id())) {
+                    store.admin().sweeps().run(Sweep.Task.backfill("index").dryRun());
+                }
                 store.admin().backups().save("file://" + folder.resolve("backup"), timestamp);
             }
         }

@@ -6,6 +6,7 @@ import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.ScanFilters;
+import io.lhstore.protocol.SweepMarks;
 import io.lhstore.protocol.SweepPlans;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -16,6 +17,7 @@ import io.lhstore.protocol.wire.SweepTask.Action;
 import io.lhstore.simulator.world.FrameText;
 import io.lhstore.simulator.world.Violation;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,7 @@ final class SweepCheck {
 
     private final Map<ByteString, NavigableMap<Long, Version>> versions = new TreeMap<>(Keys.ORDER);
     private final Map<ByteString, NavigableSet<Long>> triggers = new TreeMap<>(Keys.ORDER);
+    private final Map<ByteString, Set<Long>> marks = new HashMap<>();
     private final Set<Long> writers = new HashSet<>();
     private final List<Seen> wholePasses = new ArrayList<>();
     private final List<Seen> ended = new ArrayList<>();
@@ -57,6 +60,9 @@ final class SweepCheck {
             return;
         }
         ByteString key = version.key();
+        if (SweepMarks.job(key) != 0) {
+            marks.computeIfAbsent(key, _ -> new HashSet<>()).add(version.commit());
+        }
         if (Sweeping.owns(key)) {
             versions.computeIfAbsent(key, _ -> new TreeMap<>()).put(version.commit(), version);
         } else if (Notices.isInternal(key) && Notices.isTrigger(key)) {
@@ -67,6 +73,10 @@ final class SweepCheck {
     /** Returns the number of versions that sweeps wrote. */
     long finish() {
         wholePasses.forEach(this::checkWhole);
+        wholePasses.forEach(pass -> checkCount(pass.job));
+        Violation.unless(
+                marks.values().stream().allMatch(commits -> commits.size() == 1),
+                () -> "a backfill notified of a key twice");
         List<Version> swept = versions.values().stream()
                 .flatMap(history -> history.values().stream())
                 .filter(version -> !writers.contains(version.start()))
@@ -109,6 +119,20 @@ final class SweepCheck {
                     task.getAction() == Action.BACKFILL && trigger != null && trigger < pass.by,
                     () -> "a whole pass left out " + describe(key) + ": " + plan);
         }
+    }
+
+    private void checkCount(ClusterJob job) {
+        SweepPlan plan = job.getSweep();
+        long committed = marks.keySet().stream()
+                .filter(key -> SweepMarks.isTally(key)
+                        && SweepMarks.job(key) == job.getId()
+                        && SweepMarks.pass(key) == plan.getTimestamp())
+                .mapToLong(SweepMarks::keys)
+                .sum();
+        long counted = job.getProgress().getKeys();
+        Violation.unless(
+                !plan.getTallied() || plan.getTask().getDryRun() || counted == committed,
+                () -> "a sweep counted " + counted + " of its " + committed + " keys: " + plan);
     }
 
     private List<ByteString> due(SweepTask task, long writtenBefore, long snapshot) {

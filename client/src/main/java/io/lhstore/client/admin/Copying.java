@@ -12,8 +12,10 @@ import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.ErrandState;
+import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.Request;
@@ -112,6 +114,20 @@ public final class Copying {
                 return List.of();
             }
             throw e;
+        }
+    }
+
+    /**
+     * The jobs, with the sweeps that were under way at that snapshot even if they have left the table. Without the control
+     * group or the right to ask it, those of the given table.
+     */
+    public List<ClusterJob> jobsSince(long snapshot, Layout table) {
+        try {
+            return table.featureLevel() < READING_LEVEL
+                    ? table.jobs()
+                    : new Jobs(cluster).order(JobOrder.newBuilder().setDuring(snapshot));
+        } catch (RefusedException | UnavailableException e) {
+            return table.jobs();
         }
     }
 
