@@ -50,3 +50,8 @@ A model that had not made the change read each of these.
 | `ObserverFaultsTest`, `CombinerFaultsTest`, `ObserverCheck`, `LossCheck`, `Observing` | They know the shelf's rows. | None is materially weaker. |
 | `ShelfFaultsTest.listed` | It forgives a notice that is repeated where two pages meet, as the client does. | Slightly looser, and justified. |
 | `RecoveryFaultsTest.bucketsFollowTheRebuiltTable...` | It demanded an observer's loss, and was changed to demand that it is kept. | Weaker: it no longer caught the plant `recovery-repeats-observer-version`. The old demand is back, for a plan that misses those replicas, and fails with that plant. |
+| `ChainTest`, `RecoveryFaultsTest` (later changes) | They follow new interfaces, and assert more. | Stricter. |
+| `LogFuzzTest`, `LogBenchmark`, `TightDiskTest`, `ArchitectureTest` | They follow new interfaces. | As strict. |
+| `Mirror` | It reuses two names for its holds. | Narrower: it placed no hold below feature level 4. It does again, under a new name each time. |
+| `IdentityTest.aNodeThatStopsAfterItsPledge...` | The node stops after the pledge that binds. | Narrower. The stop after its first answer is back as a test of its own, in which `init` is repeated. |
+| `GenerationFaultsTest.anEmptyFolderJoins...` | `lastMember` is 4, not 3. | Narrower, but two new tests cover 3. |

@@ -171,19 +171,44 @@ final class Mirror {
         since = timestamp;
     }
 
-    /** Two names take turns, so a late copy of a release would end the hold that the copy relies on. */
     private CompletableFuture<?> moveHold() {
+        return new Orders(client.engine, timeoutMillis())
+                .header()
+                .thenCompose(table -> table.getVersion() == 0 ? moveHoldToANewName() : moveHoldInTurn())
+                // Clean-up may have passed it already.
+                .exceptionallyCompose(failure -> Engine.cause(failure) instanceof RefusedException
+                        ? CompletableFuture.completedFuture(null)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Until orders have stamps, one may come again late. A hold that is left over does no harm. */
+    private CompletableFuture<Void> moveHoldToANewName() {
         long timestamp = since;
-        String next = "mirror-" + client.name() + "-" + (1 - turn);
-        String last = "mirror-" + client.name() + "-" + turn;
-        HoldOrder.Builder order = HoldOrder.newBuilder()
-                .setName(next)
+        long before = held;
+        return order(holding("mirror-" + timestamp, timestamp))
+                .thenCompose(_ -> {
+                    held = timestamp;
+                    return order(HoldOrder.newBuilder().setName("mirror-" + before));
+                })
+                .thenAccept(_ -> {});
+    }
+
+    private static HoldOrder.Builder holding(String name, long timestamp) {
+        return HoldOrder.newBuilder()
+                .setName(name)
                 .setTimestamp(timestamp)
                 .setDeletionsOnly(true)
                 .setMillis(TimeUnit.DAYS.toMillis(300));
+    }
+
+    /** Two names take turns, so a late copy of a release would end the hold that the copy relies on. */
+    private CompletableFuture<Void> moveHoldInTurn() {
+        long timestamp = since;
+        String next = "mirror-" + client.name() + "-" + (1 - turn);
+        String last = "mirror-" + client.name() + "-" + turn;
         // An earlier try may have left a hold of that name.
         return order(HoldOrder.newBuilder().setName(next))
-                .thenCompose(_ -> order(order))
+                .thenCompose(_ -> order(holding(next, timestamp)))
                 .thenCompose(_ -> {
                     held = timestamp;
                     turn = 1 - turn;
@@ -193,11 +218,7 @@ final class Mirror {
                         upheaval == Upheaval.RECOVERY
                                 || ownHolds(released.response()).equals(List.of(timestamp)),
                         () -> "the last orders leave only a hold at " + timestamp + ", not "
-                                + ownHolds(released.response())))
-                // Clean-up may have passed it already.
-                .exceptionallyCompose(failure -> Engine.cause(failure) instanceof RefusedException
-                        ? CompletableFuture.completedFuture(null)
-                        : CompletableFuture.failedFuture(failure));
+                                + ownHolds(released.response())));
     }
 
     private List<Long> ownHolds(Response answer) {
@@ -208,12 +229,8 @@ final class Mirror {
     }
 
     private CompletableFuture<Orders.Answer> order(HoldOrder.Builder order) {
-        Orders orders = new Orders(client.engine, timeoutMillis());
-        // Until orders have stamps, no name may be used twice.
-        return orders.header()
-                .thenCompose(table -> table.getVersion() == 0
-                        ? CompletableFuture.failedFuture(new RefusedException("the cluster is not upgraded"))
-                        : orders.give(AdminRequest.newBuilder().setHold(order).build(), dice));
+        return new Orders(client.engine, timeoutMillis())
+                .give(AdminRequest.newBuilder().setHold(order).build(), dice);
     }
 
     private CompletableFuture<Response> call(Request.Builder request) {

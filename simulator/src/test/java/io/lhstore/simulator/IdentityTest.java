@@ -226,6 +226,26 @@ class IdentityTest {
     }
 
     @Test
+    void aNodeThatStopsAfterItsFirstAnswerToInitIsInTheClusterOnceInitIsRepeated() {
+        IntStream.rangeClosed(1, 3).forEach(node -> startEmpty(node));
+        Set<Integer> stopped = new HashSet<>();
+        wires.tap((from, to, frame) -> {
+            if (from.equals(hosts.get(3).port())
+                    && frame.getPeerList().stream().anyMatch(peer -> peer.hasPledge())
+                    && stopped.add(3)) {
+                world.after(1, hosts.get(3)::crash);
+            }
+            return frame;
+        });
+        init(7, 1, 2, 3);
+        world.run(20 * SECOND);
+        hosts.get(3).start();
+        init(7, 1, 2, 3);
+        world.run(20 * SECOND);
+        assertThat(clusters()).containsExactly(7L, 7L, 7L);
+    }
+
+    @Test
     void anOrderToTrustIsOnlyForTheProcessThatItNames() {
         found(7, 1, 2, 3);
         Start meant = Start.newBuilder()
