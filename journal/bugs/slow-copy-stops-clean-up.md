@@ -16,15 +16,17 @@ A copy read one RocksDB snapshot from start to end, with the old versions. Rocks
 
 A copy moves on to a new snapshot, between two keys, when the safe point has risen by 5 s. Its rows so run ahead of its state, as they do after any restart, and the log catches up.
 Each part already brought the sender's safe point, so receivers of 0.3.0 need nothing new. If any of the range is cleared meanwhile, as when a child moves away, the copy stays on its snapshot.
+So does one that has read twice the range's first size: my first version never ended if the range grew faster than it was read.
 
 Raising the floor under one snapshot lost: the snapshot would keep deleted small values in the tables, and erasure would count them as gone.
 
 ## Test
 
 `RocksRowsTest.spaceComesBackBesideASlowCopy`: without the fix, 50 MB stayed where 20 MiB may. `RowsContract` has what a copy gives after a clean-up, which failed too, and after a clear.
+`aCopyEndsThoughItsRangeGrowsFasterThanItIsRead` failed with the first version.
 The simulator's copies move on at every rise of the safe point.
 
 ## Cost
 
-A drain of the stage at each renewal. Not measured. A copy whose range was partly cleared still holds its node's floor, and so does one that is within a single key's history.
+A drain of the stage at each renewal. Not measured. A copy whose range was partly cleared or that its writers outrun still holds its node's floor, and so does one that is within a single key's history.
 A recovery from a replica that has just been copied, and has yet to catch up, may keep later commits for some keys than for others.

@@ -217,7 +217,15 @@ final class RocksRows implements Rows, AutoCloseable {
         return database.call(() -> {
             synchronized (exports) {
                 RangeExport export = new RangeExport(
-                        database, reader, values, writer, range, kind, () -> safePoint, exports::remove);
+                        database,
+                        reader,
+                        values,
+                        writer,
+                        range,
+                        kind,
+                        sample.sizes(List.of(range))[0],
+                        () -> safePoint,
+                        exports::remove);
                 exports.add(export);
                 return export;
             }

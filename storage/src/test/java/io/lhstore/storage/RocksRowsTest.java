@@ -267,6 +267,21 @@ class RocksRowsTest extends RowsContract {
     }
 
     @Test
+    void aCopyEndsThoughItsRangeGrowsFasterThanItIsRead() {
+        ByteString value = noise(new Random(1), 200_000);
+        IntFunction<RowChange> item = i -> new Version(key("queue", "%06d".formatted(i)), 9, 10, value);
+        write(item.apply(0), item.apply(1));
+        int round = 1;
+        try (Rows.Export copy = rows.copy(Range.ALL)) {
+            for (; round < 60 && !copy.next(1).isEmpty(); round++) {
+                write(item.apply(2 * round), item.apply(2 * round + 1));
+                rows.collect((long) round << 40);
+            }
+        }
+        assertThat(round).isLessThan(60);
+    }
+
+    @Test
     void spaceComesBackAfterAMoveOfOneHugeRow() throws InterruptedException {
         ByteString value = noise(new Random(1), 100_000);
         for (int i = 0; i < 2500; i++) {

@@ -45,6 +45,7 @@ public final class RangeExport implements Rows.Export {
     /** How far the safe point rises before a copy moves on, which takes a drain. */
     private static final long RENEWAL = Timestamps.ofMillis(5000);
 
+    private static final long SLACK_BYTES = 1 << 20;
     private static final int CHANGE_OVERHEAD_BYTES = 16;
     private static final int WINDOW_VERSIONS = 1024;
 
@@ -62,6 +63,9 @@ public final class RangeExport implements Rows.Export {
     /** Made on first use, so that the opening waits for neither a drain nor the disk. */
     private @Nullable Cursor cursor;
 
+    /** After so many more it stays on its snapshot, or it could chase the writers for ever. */
+    private long renewableBytes;
+
     private boolean released;
 
     public RangeExport(
@@ -71,6 +75,7 @@ public final class RangeExport implements Rows.Export {
             RowWriter writer,
             Range range,
             Kind kind,
+            long liveBytes,
             LongSupplier safePoint,
             Consumer<RangeExport> onClose) {
         this.database = database;
@@ -80,6 +85,7 @@ public final class RangeExport implements Rows.Export {
         this.writer = writer;
         this.safePoint = safePoint;
         this.kind = kind;
+        renewableBytes = kind == Kind.COPY ? 2 * liveBytes + SLACK_BYTES : 0;
         this.onClose = onClose;
         basis = new Basis(writer.pin(), safePoint.getAsLong());
     }
@@ -107,7 +113,7 @@ public final class RangeExport implements Rows.Export {
             cursor = new Cursor(Database.startOf(range), Database.startOf(range));
         }
         boolean commitsOnly = kind == Kind.COMMITS;
-        boolean renews = kind == Kind.COPY && safePoint.getAsLong() - basis.safePoint >= RENEWAL;
+        boolean renews = renewableBytes > 0 && safePoint.getAsLong() - basis.safePoint >= RENEWAL;
         List<RowChange> changes = new ArrayList<>();
         long size = 0;
         while (size < bytes) {
@@ -135,6 +141,7 @@ public final class RangeExport implements Rows.Export {
                 size += CHANGE_OVERHEAD_BYTES + note.key().size();
             }
         }
+        renewableBytes -= size;
         return changes;
     }
 
