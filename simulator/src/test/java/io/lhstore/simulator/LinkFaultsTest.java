@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.KeyName;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.PeerMessage;
@@ -154,12 +155,7 @@ class LinkFaultsTest extends Script {
         relays = count;
         start(3, 1);
         put("a/", "1");
-        for (Host relay : cluster.hosts().subList(3, 3 + count)) {
-            cluster.hosts().subList(0, 3).forEach(node -> {
-                cut(relay.port(), node.port());
-                cut(node.port(), relay.port());
-            });
-        }
+        cutOff(cluster.hosts().subList(3, 3 + count));
         soon("a timestamp comes", on(someone, someone.engine::timestamp));
         soon("a write commits", write(someone, "2", "a/"));
     }
@@ -206,6 +202,99 @@ class LinkFaultsTest extends Script {
         assertThat(holders).hasSize(3).doesNotContain(id(deaf));
         seconds(3);
         assertThat(cluster.member(deaf).orElseThrow().getState()).isEqualTo(Member.State.UP);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aClientWithAShortTimeoutLeavesANodeThatIsCutOff(int count) {
+        relays = count;
+        start(3, 1);
+        Client hasty = client(impatient(count == 0 ? 900 : 300));
+        await(on(hasty, hasty.engine::timestamp));
+        seconds(2);
+        await(on(hasty, hasty.engine::timestamp));
+        cutOff(List.of(count == 0 ? leader(Groups.ORACLE) : cluster.hosts().getLast()));
+
+        letNodesNotice();
+
+        assertThat(failuresInTenTimestamps(hasty)).isLessThan(3);
+    }
+
+    @Test
+    void callsThatEachTimeOutGetPastTwoMembersOfTheOracleThatAreCutOff() {
+        replicas = 5;
+        start(5, 1);
+        Client hasty = client(impatient(1900));
+        await(on(hasty, hasty.engine::timestamp));
+        cutOff(cluster.layout.replicas(Groups.ORACLE).subList(0, 2).stream()
+                .map(cluster::host)
+                .toList());
+        letNodesNotice();
+
+        assertThat(failuresInTenTimestamps(hasty)).isLessThan(3);
+    }
+
+    @Test
+    void aLiveOwnerOutlastsItsLeaderBeingCutOff() {
+        start(3, 2);
+        String primary = keyIn(0, 2, "a");
+        String other = keyIn(1, 2, "b");
+        put(primary, "0");
+        Hold<Request> late = hold(Request.class, prewriteOf(other));
+        CompletableFuture<Long> commit = write(someone, "1", primary, other);
+        seconds(1);
+        cutOff(List.of(leader(0)));
+        seconds(8);
+        late.release();
+
+        assertThat(await(commit)).isPositive();
+    }
+
+    @Test
+    void clientsLeaveTheOnlyRelayOnceItIsSetAside() {
+        relays = 1;
+        start(3, 1);
+        Host relay = cluster.hosts().getLast();
+        Runnable cure = new Limps(cluster).delay(relay, 100 * MILLI, 1);
+        for (int i = 0; i < 60; i++) {
+            put("a/", "v");
+            world.run(100 * MILLI);
+        }
+        assertThat(cluster.member(relay).orElseThrow().getImpairment()).isNotEqualTo(Impairment.UNIMPAIRED);
+
+        long before = world.now();
+        timestamp();
+
+        cure.run();
+        assertThat(world.now() - before).isLessThan(50 * MILLI);
+    }
+
+    /** A node that has tried all the ways round holds what comes next. */
+    private void letNodesNotice() {
+        for (int i = 0; i < 10; i++) {
+            for (Host host : cluster.hosts()) {
+                var _ = ask(host, Request.newBuilder().setTimestamps(Request.Timestamps.getDefaultInstance()));
+            }
+            seconds(1);
+        }
+    }
+
+    private int failuresInTenTimestamps(Client client) {
+        int failures = 0;
+        for (int i = 0; i < 10; i++) {
+            failures += await(on(client, client.engine::timestamp).handle((_, failure) -> failure == null ? 0 : 1));
+        }
+        return failures;
+    }
+
+    /** From the other nodes, but not from clients. */
+    private void cutOff(List<Host> minority) {
+        for (Host one : minority) {
+            cluster.hosts().stream().filter(other -> !minority.contains(other)).forEach(other -> {
+                cut(one.port(), other.port());
+                cut(other.port(), one.port());
+            });
+        }
     }
 
     private Request coordinatedCommit(List<String> keys) {

@@ -319,6 +319,7 @@ final class Calls {
                 checkOn(call, call.peer);
             }
         }
+        expired.forEach(router::timedOut);
         expired.forEach(call -> fail(call, timedOut(call)));
         return !pending.isEmpty();
     }

@@ -29,6 +29,7 @@ final class Peer {
     long passOverAt;
 
     int passedOver;
+    long shunnedUntil = Long.MIN_VALUE;
     /** It hung up or fell silent, and has not been heard since. */
     boolean suspect;
     /** Why it is suspect, in words for the user. */

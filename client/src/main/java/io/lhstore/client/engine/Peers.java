@@ -47,6 +47,9 @@ final class Peers {
     private static final int LINGER_CHECK_MILLIS = 100;
     private static final int IDLE_MILLIS = 60_000;
 
+    /** Long enough for the table to call a node down that is cut off. */
+    private static final int SHUN_MILLIS = 5000;
+
     final Lag lag;
     private final Timers timers;
     private final Transport transport;
@@ -207,6 +210,15 @@ final class Peers {
             pingEvery(peer, SUSPECT_PING_MILLIS);
         }
         return !peer.suspect && !peer.down;
+    }
+
+    /** For a relay that has let a call time out. */
+    void shun(Peer relay) {
+        relay.shunnedUntil = timers.now() + SHUN_MILLIS;
+    }
+
+    boolean isShunned(Peer relay) {
+        return timers.now() < relay.shunnedUntil;
     }
 
     /** @param ownPause how long this process has just been held up, which is not the peers' fault */

@@ -117,7 +117,9 @@ final class Router {
         } else if (call.request.hasTimestamps()) {
             boolean skips = call.rotation % SKIP_RELAYS_EVERY == SKIP_RELAYS_EVERY - 1;
             Peer relay = skips ? null : firstUsable(relays, spread + call.rotation);
-            peer = relay != null ? relay : inGroup(Groups.ORACLE, call.rotation);
+            peer = relay != null && !relay.impaired && !peers.isShunned(relay)
+                    ? relay
+                    : inGroup(Groups.ORACLE, call.rotation);
         } else {
             peer = call.rotation == 0 && lastHeard != null && peers.usable(lastHeard) ? lastHeard : null;
         }
@@ -268,6 +270,29 @@ final class Router {
             setLeader(call.request.getBucket(), from);
         } else if (call.request.hasTimestamps() && response.hasRoute()) {
             setLeader(Groups.ORACLE, route.getLeader());
+        }
+    }
+
+    /**
+     * A node that is cut off from the others answers pings, and may hold a call for longer than that lasts. So the next
+     * call begins at the replica after it, whose answer names the leader.
+     */
+    void timedOut(Call call) {
+        Peer holder = call.peer;
+        if (holder == null || host != null || !(call.isKeyed() || call.request.hasTimestamps())) {
+            return;
+        }
+        if (call.request.hasTimestamps() && relays.stream().anyMatch(id -> member(id) == holder)) {
+            peers.shun(holder);
+            return;
+        }
+        int group = call.isKeyed() ? call.request.getBucket() : Groups.ORACLE;
+        List<Integer> replicas = layout.replicas(group);
+        for (int i = 0; i < replicas.size(); i++) {
+            if (member(replicas.get(i)) == holder && (leader(group) == 0 || leader(group) == replicas.get(i))) {
+                setLeader(group, replicas.get((i + 1) % replicas.size()));
+                return;
+            }
         }
     }
 
