@@ -3,6 +3,7 @@ package io.lhstore.core.runtime;
 import com.google.protobuf.MessageLite;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Response;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -20,6 +21,12 @@ import java.util.function.LongUnaryOperator;
 final class AnswerFlow {
     /** One destination is given another large answer while it has less than this on its way. */
     static final int WINDOW_BYTES = 2 << 20;
+
+    /**
+     * Clients that don't read can fill the room, and overdraw it by a value. Beyond that there is a little for modest
+     * answers to those who have taken all of theirs.
+     */
+    private static final int SPARE_BYTES = Limits.VALUE_BYTES + WINDOW_BYTES;
 
     /** More than an id and a timestamp take. */
     private static final int BARE_ANSWER_BYTES = 24;
@@ -53,6 +60,8 @@ final class AnswerFlow {
     /** Smaller answers always pass: under 4 KiB, by default. The limit on requests in progress bounds them. */
     private final long largeBytes;
 
+    private final long modestBytes;
+
     private final Long2ObjectLinkedOpenHashMap<Line> lines = new Long2ObjectLinkedOpenHashMap<>();
     private long promisedBytes;
     private int heldCount;
@@ -67,6 +76,7 @@ final class AnswerFlow {
         this.room = room;
         mostHeld = settings.get(Setting.REQUEST_LIMIT);
         mostKeptBytes = settings.get(Setting.BACKLOG_BYTES);
+        modestBytes = settings.get(Setting.BATCH_BYTES) / 4;
         largeBytes = Math.max(BARE_ANSWER_BYTES, settings.get(Setting.BATCH_BYTES) / 256);
     }
 
@@ -83,7 +93,7 @@ final class AnswerFlow {
             line = new Line(destination);
             lines.put(destination, line);
         }
-        if (expected || (line.held.isEmpty() && hasRoom(line))) {
+        if (expected || (line.held.isEmpty() && hasRoom(line, bytes))) {
             line.draftedBytes += bytes;
             promisedBytes += bytes;
             return Verdict.SEND;
@@ -105,7 +115,7 @@ final class AnswerFlow {
         }
         List<Runnable> resumed = new ArrayList<>();
         for (Line line : List.copyOf(lines.values())) {
-            while (!line.held.isEmpty() && hasRoom(line)) {
+            while (!line.held.isEmpty() && hasRoom(line, line.held.get(line.held.firstLongKey()).bytes)) {
                 long id = line.held.firstLongKey();
                 Held held = line.held.removeFirst();
                 heldCount--;
@@ -140,8 +150,9 @@ final class AnswerFlow {
         return bytes > 0;
     }
 
-    private boolean hasRoom(Line line) {
-        return promisedBytes < room.getAsLong()
-                && line.reservedBytes + line.draftedBytes + queuedFor.applyAsLong(line.destination) < WINDOW_BYTES;
+    private boolean hasRoom(Line line, int bytes) {
+        long underWay = line.reservedBytes + line.draftedBytes + queuedFor.applyAsLong(line.destination);
+        long spare = underWay == 0 && bytes <= modestBytes ? SPARE_BYTES : 0;
+        return promisedBytes - spare < room.getAsLong() && underWay < WINDOW_BYTES;
     }
 }

@@ -6,11 +6,13 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.runtime.AnswerFlow.Verdict;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AnswerFlowTest {
@@ -51,6 +53,25 @@ class AnswerFlowTest {
         assertThat(serve(2, 0)).isEqualTo(Verdict.SEND);
         assertThat(flow.offer(1, Response.newBuilder().setId(200).build(), SHORT, () -> {}))
                 .isEqualTo(Verdict.SEND);
+    }
+
+    @Test
+    void modestAnswersPassThoseOfClientsThatDoNotReadWithinABound() {
+        queued[1] = ROOM - 1;
+        queued[2] = Limits.VALUE_BYTES;
+        Response modest =
+                Response.newBuilder().setValue(VALUE.substring(0, 250_000)).build();
+
+        assertThat(serve(3, 1)).isEqualTo(Verdict.HELD);
+        assertThat(flow.offer(1, modest, SHORT, () -> {})).isEqualTo(Verdict.HELD);
+        assertThat(IntStream.range(4, 20).mapToObj(to -> flow.offer(to, modest, SHORT, () -> reads++)))
+                .filteredOn(Verdict.SEND::equals)
+                .hasSize(9);
+
+        reads = 0;
+        flow.flushed();
+        flow.resume();
+        assertThat(reads).isEqualTo(7);
     }
 
     @Test
