@@ -237,7 +237,11 @@ final class Losses {
                 .filter(copy -> !Generations.isReplaced(copy.replica.getLastIndex(), placement.getConfigIndex()))
                 .max(Comparator.comparingInt((Copy copy) -> Generations.of(copy.replica.getLastIndex()))
                         .thenComparing(copy -> isPlannedSurvivor(group, copy))
-                        .thenComparing(BY_HISTORY))
+                        .thenComparing(BY_HISTORY)
+                        // A stalled group may keep or elect a leader, and a host that follows one never rebuilds it.
+                        .thenComparing(copy -> copy.replica.getLeader() == copy.node)
+                        .thenComparing(copy ->
+                                copy.replica.getConfiguration().getVotersList().contains(copy.node)))
                 .orElse(null);
         boolean knowsMore = best != null && best.replica.getLastIndex() >= placement.getConfigIndex();
         List<Integer> voters = best != null && knowsMore
