@@ -12,9 +12,17 @@ public class ImportedParts {
             List<Key> keys = new ArrayList<>();
             for (int i = 0; i < 100; i++) keys.add(Key.of("page" + i, "count"));
             if (args[0].equals("fill")) {
-                store.transact(tx -> { keys.forEach(key -> counts.add(tx, key, 10)); return 0; });
-                try (var worker = counts.run(4)) { store.observers().awaitIdle(Duration.ofSeconds(30)); }
-                store.transact(tx -> { keys.forEach(key -> counts.add(tx, key, 1)); return 0; });
+                store.transact(tx -> {
+                    keys.forEach(key -> counts.add(tx, key, 10));
+                    return 0;
+                });
+                try (var worker = counts.run(4)) {
+                    store.observers().awaitIdle(Duration.ofSeconds(30));
+                }
+                store.transact(tx -> {
+                    keys.forEach(key -> counts.add(tx, key, 1));
+                    return 0;
+                });
                 System.out.println("filled");
             } else if (args[0].equals("work")) {
                 counts.run(4);
@@ -23,7 +31,10 @@ public class ImportedParts {
             } else {
                 store.observers().awaitIdle(Duration.ofSeconds(30));
                 try (Snapshot now = store.snapshot()) {
-                    System.out.println("result sum=" + keys.stream().mapToLong(key -> counts.get(now, key)).sum());
+                    System.out.println("result sum="
+                            + keys.stream()
+                                    .mapToLong(key -> counts.get(now, key))
+                                    .sum());
                 }
             }
         }
