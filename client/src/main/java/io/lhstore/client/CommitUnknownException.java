@@ -11,7 +11,7 @@ public final class CommitUnknownException extends StoreException {
         this.handle = handle;
     }
 
-    /** Plain text that any store of the same cluster accepts. */
+    /** Plain text that any Java store of the same cluster accepts. */
     public String handle() {
         return handle;
     }

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A client of one cluster, with its own image of the file. It is thread-safe, and batches better the more threads
- * share it. Calls block until their deadline at most, and are cheap on virtual threads. An interrupt does not cut a
- * call short, and stays set.
+ * share it. Calls block until their deadline at most, or half a second more to learn the outcome of a commit. They are
+ * cheap on virtual threads. An interrupt does not cut a call short, and stays set.
  *
  * <pre>{@code
  * try (Store store = Store.connect("127.0.0.1:7400")) {
@@ -170,7 +170,10 @@ public final class Store implements AutoCloseable {
             return this;
         }
 
-        /** How many calls of {@link Store#transact} may be in progress; more wait their turn. The default is 4,096. */
+        /**
+         * How many calls of {@link Store#transact} may be in progress. The default is 4,096. More wait their turn, but
+         * with 200,000 waiting, further asynchronous calls fail.
+         */
         public Builder maxTransactions(int maxTransactions) {
             if (maxTransactions < 1) {
                 throw new IllegalArgumentException("maxTransactions must be at least 1");
