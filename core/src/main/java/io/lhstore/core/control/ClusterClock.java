@@ -6,11 +6,12 @@ import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Report;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Time as most live nodes report it, by which keys expire and holds end. No single clock moves it ahead. */
+/** Time as most live machines report it, by which keys expire and holds end. No single clock moves it ahead. */
 final class ClusterClock {
     private static final long READING_MILLIS = 50;
 
@@ -45,7 +46,7 @@ final class ClusterClock {
         steady.advance(now, wall);
     }
 
-    /** The latest time of day that most live nodes have reached, or 0 if too few have said. */
+    /** The latest time of day that most live machines have reached, or 0 if too few have said. */
     long wallMillis() {
         return wall;
     }
@@ -55,16 +56,28 @@ final class ClusterClock {
         return steady.millis();
     }
 
+    /** The nodes of one machine share its clock, so they have one vote. */
     private long median(long now) {
-        List<Heard> members = layout.members().stream()
+        List<Member> members = layout.members().stream()
                 .filter(member -> member.getState() != Member.State.REMOVED)
-                .map(member -> heard.getOrDefault(member.getId(), unheard))
                 .toList();
-        long[] live = members.stream()
-                .filter(one -> now - one.at < downMillis)
-                .mapToLong(Heard::wallMillis)
-                .sorted()
-                .toArray();
-        return live.length == 0 || live.length < Math.min(2, members.size()) ? 0 : live[(live.length - 1) / 2];
+        Map<String, List<Long>> live = new HashMap<>();
+        for (Member member : members) {
+            Heard last = heard.getOrDefault(member.getId(), unheard);
+            if (now - last.at < downMillis) {
+                live.computeIfAbsent(member.getMachine(), _ -> new ArrayList<>())
+                        .add(last.wallMillis);
+            }
+        }
+        long machines = members.stream().map(Member::getMachine).distinct().count();
+        int liveNodes = live.values().stream().mapToInt(List::size).sum();
+        return live.isEmpty() || live.size() < Math.min(2, machines) || liveNodes < Math.min(2, members.size())
+                ? 0
+                : lowerMiddle(
+                        live.values().stream().map(ClusterClock::lowerMiddle).toList());
+    }
+
+    private static long lowerMiddle(List<Long> times) {
+        return times.stream().sorted().toList().get((times.size() - 1) / 2);
     }
 }

@@ -1,0 +1,14 @@
+# One machine's wrong clock expired every key
+
+**Found by** a model tester, on 90e707d2.
+
+**How it showed.** A machine ran three nodes of five, and its clock jumped 100 days ahead. A rule of 90 days deleted all 1,000 keys, which were
+seconds old.
+
+**Cause.** The cluster's time was the median of its nodes' clocks, and those of one machine are one clock.
+
+**Fix.** Each `--machine` has one vote, the median of its nodes. Two must be live, if there are two.
+
+**Test.** `MachineClocksTest` failed without the fix. The script now exits 0.
+
+**Cost.** Keys do not expire, and holds do not end, while only one machine of several is live.
