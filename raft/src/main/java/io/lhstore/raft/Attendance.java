@@ -49,6 +49,14 @@ final class Attendance {
         return healthyVoters().filter(node -> !host.isFull(node)).count() >= Quorum.majority(voters.size());
     }
 
+    /** Whether a majority that has room, and so without any full node, is proven and has acknowledged the entry. */
+    boolean isSafeWithoutFullNodes(long index) {
+        return voters.stream()
+                        .filter(voter -> isHealthy(voter) && !host.isFull(voter.node) && voter.match.any >= index)
+                        .count()
+                >= Quorum.majority(voters.size());
+    }
+
     void track(long logged) {
         Configuration configuration = log.configuration();
         List<Integer> members = new ArrayList<>(configuration.getVotersList());

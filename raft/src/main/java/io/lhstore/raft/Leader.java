@@ -91,6 +91,15 @@ public final class Leader {
         return members.hasRoom();
     }
 
+    /** Names the replicas on full disks, if a proven majority of the others has all that is committed. */
+    public void forEachSpared(IntConsumer node) {
+        for (Progress follower : members.followers()) {
+            if (host.isFull(follower.node) && isCurrent() && members.isSafeWithoutFullNodes(raft.commit())) {
+                node.accept(follower.node);
+            }
+        }
+    }
+
     /** The id of a confirmation round that has not begun yet. Ids are unique within the term. */
     public long nextRound() {
         return rounds.next();

@@ -42,6 +42,11 @@ public interface RaftHost {
         return false;
     }
 
+    /** Whether that node has no room even to catch up for a group that needs it. */
+    default boolean isAtFloor(int node) {
+        return false;
+    }
+
     /** Whether that node, which may be this one, is neither slow nor otherwise in trouble. */
     default boolean isFit(int node) {
         return true;

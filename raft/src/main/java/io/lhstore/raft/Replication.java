@@ -103,9 +103,19 @@ final class Replication {
         return settled;
     }
 
-    /** A replica on a full disk is left behind like a dead one, for as long as the others can do without it. */
+    /**
+     * A replica on a full disk is left behind like a dead one, for as long as the others can do without it. If they can't,
+     * it catches up only as far as it has room: a disk with none left would stop its other groups too, and for good.
+     */
     boolean isSpared(Progress follower) {
-        return host.isFull(follower.node) && members.hasRoom();
+        return host.isFull(follower.node)
+                && (members.hasRoom() || (host.isAtFloor(follower.node) && isFarBehind(follower)));
+    }
+
+    private boolean isFarBehind(Progress follower) {
+        return follower.sent < log.oldest()
+                || (follower.sent < raft.commit()
+                        && log.bytes(follower.sent, raft.commit()) > raft.tuning().appendBytes());
     }
 
     void sendEntries(Progress follower) {

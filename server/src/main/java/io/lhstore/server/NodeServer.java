@@ -161,6 +161,16 @@ final class NodeServer {
                 Math.min(eighth, 60_000),
                 TimeUnit.MILLISECONDS);
 
+        loop.scheduleWithFixedDelay(
+                () -> loop.guard(() -> {
+                    if (node.needsRoomOfDamagedData()) {
+                        eraseDamaged(Instant.MAX);
+                    }
+                }),
+                1,
+                1,
+                TimeUnit.SECONDS);
+
         LiveProcess process = new LiveProcess(metrics, network);
         loop.scheduleWithFixedDelay(process::mark, 0, LiveProcess.MARK_SECONDS, TimeUnit.SECONDS);
         network.whenPeerLost(node::lost);
@@ -203,6 +213,11 @@ final class NodeServer {
     private void eraseDamaged(Node node, Instant before) {
         NodeInfo info = node.inspect(Request.Inspect.getDefaultInstance());
         if (info.getCluster() != 0 && !info.getRefilling()) {
+            eraseDamaged(before);
+        }
+    }
+
+    private void eraseDamaged(Instant before) {
             workers.run(
                     Lane.BULK,
                     () -> {
@@ -214,7 +229,6 @@ final class NodeServer {
                         return before;
                     },
                     _ -> {});
-        }
     }
 
     /** On SIGTERM. It hangs up first, since Linux closes a process's sockets only after freeing its memory. */

@@ -25,6 +25,11 @@ public interface Log {
      */
     void startAfresh();
 
+    /** The room that a batch of this size takes in the files. Any thread may ask. */
+    default long bytesFor(long batchBytes) {
+        return batchBytes;
+    }
+
     /** The space that is left on the disk. Any thread may ask. */
     long freeBytes();
 }

@@ -38,6 +38,9 @@ final class Checkpoints {
     /** A log of less than this share of {@link Setting#CHECKPOINT_BYTES} is not worth a checkpoint at any age. */
     private static final int LEAST_SHARE = 16;
 
+    /** On a full disk, the log and the rows that are not flushed yet get this share of the reserve. */
+    private static final int RESERVE_PER_LOG = 32;
+
     /** The log leaves its files, and a checkpoint replaces the last, so many times within {@link Setting#ERASE_MILLIS}. */
     private static final int ERASURES = 4;
 
@@ -48,14 +51,17 @@ final class Checkpoints {
     private final Starts starts;
     private final HighWater highWater;
     private final long everyBytes;
+    private final long fullEveryBytes;
     private final long eraseEveryMillis;
     private long eraseAt;
     private long logBytesAtLast;
+    private long fileBytesAtLast;
     private long lastAt;
     private boolean saving;
 
     private long replayedSequence;
     private long replayedBytes;
+    private long replayedFileBytes;
     private long bytesAtLastTrim;
 
     Checkpoints(
@@ -72,6 +78,7 @@ final class Checkpoints {
         this.replicas = replicas;
         this.membership = membership;
         everyBytes = context.settings.get(Setting.CHECKPOINT_BYTES);
+        fullEveryBytes = context.settings.get(Setting.DISK_RESERVE_BYTES) / RESERVE_PER_LOG;
         eraseEveryMillis = context.settings.get(Setting.ERASE_MILLIS) / ERASURES;
     }
 
@@ -110,7 +117,7 @@ final class Checkpoints {
             throw new DamagedException("the log is older than the rows", null);
         }
         context.rows.writeReplayed(replayedSequence, true);
-        context.log.endReplay(replayedSequence, replayedBytes);
+        context.log.endReplay(replayedSequence, replayedBytes, replayedFileBytes);
         membership.ownership.adopt(replicas);
         // Nothing says how old the files of an earlier run are.
         eraseAt = replayedSequence == 0 ? eraseEveryMillis : Math.min(eraseEveryMillis, EVERY_MILLIS);
@@ -147,6 +154,7 @@ final class Checkpoints {
         long sequence = context.log.sync();
         saving = true;
         logBytesAtLast = context.log.totalBytes();
+        fileBytesAtLast = context.log.fileBytes();
         lastAt = context.clock.now();
         context.rows.change(new RowChange.SaveCheckpoint(
                 Encoding.of(checkpoint.setSequence(sequence).build()).with(Checkpoint.REPLICAS_FIELD_NUMBER, saved)));
@@ -161,7 +169,10 @@ final class Checkpoints {
         double share = logBytesAtLast > 0 ? 1 : ownShare();
         long dueBytes = (long) ((double) everyBytes * share);
         boolean isOld = context.clock.now() - lastAt >= (long) ((double) EVERY_MILLIS * share);
-        return logBytes() >= (isOld ? dueBytes / LEAST_SHARE : dueBytes);
+        long fileBytes = context.log.fileBytes() - fileBytesAtLast;
+        return logBytes() >= (isOld ? dueBytes / LEAST_SHARE : dueBytes)
+                || fileBytes >= dueBytes
+                || (context.disk.isFull() && fileBytes >= fullEveryBytes);
     }
 
     private double ownShare() {
@@ -222,6 +233,7 @@ final class Checkpoints {
         }
         replayedSequence = batch.getSequence();
         replayedBytes += batch.getSerializedSize();
+        replayedFileBytes += environment.log().bytesFor(batch.getSerializedSize());
         if (replayedBytes - bytesAtLastTrim > context.settings.get(Setting.TAIL_BYTES) / 8) {
             bytesAtLastTrim = replayedBytes;
             replicas.limitTails();

@@ -1,5 +1,6 @@
 package io.lhstore.core.node;
 
+import io.lhstore.core.replica.FullDisks;
 import com.google.protobuf.MessageLite;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.control.ControlGroup;
@@ -229,14 +230,22 @@ public final class Node {
         return info.build();
     }
 
+    /** Whether the disk is full, and no group has any use for what an earlier disk of this node held. */
+    public boolean needsRoomOfDamagedData() {
+        return context.disk.isFull() && membership.isMember() && replicas.fullDisks.areAllRefilledOrSpared();
+    }
+
     private Frame.Builder sign(Frame.Builder frame) {
         replicas.newlySilent().forEach(frame::addSilent);
+        boolean tellsRoom = context.layout.featureLevel() >= FullDisks.LEVEL;
         return compatibility
                 .sign(succession.sign(starts.sign(frame)))
                 .setFrom(context.self())
                 .setBuckets(context.layout.buckets())
                 .setTableVersion(context.layout.version())
                 .setDiskFull(context.disk.isFull())
+                .setDeletionsWait(tellsRoom && context.reserve.holdsDeletionsBack())
+                .setDiskAtFloor(tellsRoom && context.reserve.isAtFloor())
                 .setLockFavoured(context.peers.lockRule(context.self()).favoured())
                 .setLockCutoff(context.peers.lockRule(context.self()).cutoff())
                 .setStartDelayMillis(admission.startDelayMillis())
@@ -269,6 +278,7 @@ public final class Node {
                 case DIRECTIVE -> reporter.onDirective(message.getDirective());
                 case SNAPSHOT_PART -> lockMemory.intake.receive(from, message.getSnapshotPart());
                 case PROBE -> reporter.onProbe(from, message.getProbe());
+                case SPARED -> replicas.fullDisks.receive(message.getSpared());
                 case SNAPSHOT_ACK -> replicas.receive(message.getSnapshotAck());
                 case JOIN, WELCOME, PLEDGE_REQUEST, PLEDGE, KIND_NOT_SET -> {}
             }

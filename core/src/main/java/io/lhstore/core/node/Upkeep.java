@@ -1,5 +1,6 @@
 package io.lhstore.core.node;
 
+import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.io.Log;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
@@ -22,6 +23,7 @@ final class Upkeep {
     private int rounds;
     private boolean collecting;
     private boolean measuring;
+    private boolean askingForSpace;
 
     Upkeep(Context context, Replicas replicas, Log log) {
         this.context = context;
@@ -29,7 +31,7 @@ final class Upkeep {
         this.log = log;
         keeper = new CommitKeeper(context);
         period = context.every(Setting.REPORT_MILLIS);
-        context.disk.observeFreeSpace(log.freeBytes());
+        context.reserve.observeFreeSpace(log.freeBytes());
     }
 
     void tick() {
@@ -40,6 +42,9 @@ final class Upkeep {
         keeper.tick();
         if (!collecting && keeper.collectable() > 0) {
             collect();
+        }
+        if (!askingForSpace) {
+            measureSpace();
         }
         if (!measuring) {
             measure(rounds++ % SIZES_EVERY == 0);
@@ -63,9 +68,16 @@ final class Upkeep {
                 () -> collecting = false));
     }
 
+    /** Not behind bulk work, during which the disk could fill unseen. */
+    private void measureSpace() {
+        askingForSpace = true;
+        context.disk.run(Lane.LOG, log::freeBytes, bytes -> {
+            askingForSpace = false;
+            context.reserve.observeFreeSpace(bytes);
+        });
+    }
+
     private void measure(boolean buckets) {
-        @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
-        record Measured(long freeBytes, long[] sizes) {}
         List<Replica> measured = new ArrayList<>();
         List<Range> ranges = new ArrayList<>();
         for (Replica replica : buckets ? replicas.all() : List.<Replica>of()) {
@@ -76,12 +88,11 @@ final class Upkeep {
             }
         }
         measuring = true;
-        context.rows.inBulk(rows -> new Measured(log.freeBytes(), rows.sizes(ranges)), (Measured result) -> {
+        context.rows.inBulk(rows -> rows.sizes(ranges), (long[] sizes) -> {
             measuring = false;
-            context.disk.observeFreeSpace(result.freeBytes);
             for (int i = 0; i < ranges.size(); i++) {
                 if (ranges.get(i).equals(measured.get(i).range())) {
-                    measured.get(i).estimate(result.sizes[i]);
+                    measured.get(i).estimate(sizes[i]);
                 }
             }
         });

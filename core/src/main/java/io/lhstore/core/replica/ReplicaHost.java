@@ -86,6 +86,11 @@ record ReplicaHost(Replica replica, Context context, Replicas replicas) implemen
     }
 
     @Override
+    public boolean isAtFloor(int node) {
+        return context.peers.isAtFloor(node, context.now());
+    }
+
+    @Override
     public boolean isFit(int node) {
         return context.fitness.isFit(node);
     }

@@ -38,6 +38,8 @@ public final class Replicas {
     /** Entries cost their receiver more than the rows of a snapshot do. */
     private static final int SNAPSHOT_RATES_PER_CATCH_UP = 4;
 
+    public final FullDisks fullDisks;
+
     final Machine.Loader loader;
     final Tuning tuning;
     final SnapshotSender sender;
@@ -91,6 +93,7 @@ public final class Replicas {
         tails = new Tails(context, rota.active(), sender);
         receiver = new SnapshotReceiver(context, this);
         mover = new Mover(context, this);
+        fullDisks = new FullDisks(context, this);
         heartbeat = context.every(Setting.HEARTBEAT_MILLIS);
         backlogLimit = 2 * context.settings.get(Setting.BACKLOG_BYTES);
     }
@@ -218,6 +221,7 @@ public final class Replicas {
         }
         warmUp.review(busy.size(), all.size() / context.layout.parameters().getReplicas(), context.now());
         receiver.tick();
+        fullDisks.tick();
         events.tick();
         countLagging();
         rota.endBeat();

@@ -52,7 +52,10 @@ final class SnapshotReceiver {
         boolean accepted = true;
         if (install != null && install.offer.getTransfer() == part.getTransfer()) {
             install.heardAt = context.now();
-            if (part.getNumber() == install.received + 1) {
+            if (Groups.isBucket(replica.group()) && context.reserve.isAtFloor()) {
+                installs.remove(replica.group());
+                accepted = false;
+            } else if (part.getNumber() == install.received + 1) {
                 store(replica, install, part);
             }
         } else {
@@ -104,7 +107,7 @@ final class SnapshotReceiver {
         // A member that missed the group's move could otherwise revive it on emptied former members.
         boolean outdated = replicas.mover.isRemoved(replica.group(), point.getConfigurationIndex());
         // A leader offers a full node its own bucket again only when the group can't do without it.
-        boolean noRoom = diskFull && !replicas.mover.isHome(replica.group());
+        boolean noRoom = diskFull && !(replicas.mover.isHome(replica.group()) && context.reserve.hasRoomFor(offer.getBytes()));
         if (useless
                 || outdated
                 || (bucket && (busy || noRoom))

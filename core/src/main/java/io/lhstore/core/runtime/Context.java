@@ -16,6 +16,7 @@ public final class Context extends PeerContext {
     public final SmallLocks smallLocks;
 
     public final SharedLog log;
+    public final Reserve reserve;
     public final SharedRows rows;
     public final SharedSpill spill;
 
@@ -36,6 +37,7 @@ public final class Context extends PeerContext {
         disk = new DiskWatch(environment, clock, settings);
         Environment watched = environment.with(disk);
         log = new SharedLog(watched, settings, clock, counters);
+        reserve = new Reserve(settings.get(Setting.DISK_RESERVE_BYTES), disk, log, environment.rows());
         spill = new SharedSpill(environment, counters, settings.get(Setting.DISK_RESERVE_BYTES));
         rows = new SharedRows(watched, log, layout, settings.get(Setting.BATCH_BYTES));
     }

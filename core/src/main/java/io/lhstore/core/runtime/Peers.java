@@ -58,6 +58,8 @@ public final class Peers {
         long heardAt;
         long strainedUntil;
         int startDelayMillis;
+        boolean deletionsWait;
+        boolean diskAtFloor;
 
         void enter(State next, long now) {
             state = next;
@@ -84,6 +86,8 @@ public final class Peers {
         Peer peer = peer(node);
         peer.heardAt = now;
         peer.startDelayMillis = frame.getStartDelayMillis();
+        peer.deletionsWait = frame.getDeletionsWait();
+        peer.diskAtFloor = frame.getDiskAtFloor();
         if (frame.getStrained()) {
             peer.strainedUntil = now + FLAG_MILLIS;
         }
@@ -178,6 +182,16 @@ public final class Peers {
 
     public boolean isFull(int node, long now) {
         return full.contains(node) && now - heardAt(node) < MEMORY_MILLIS;
+    }
+
+    /** As that node's {@link Reserve#holdsDeletionsBack}. */
+    boolean holdsDeletionsBack(int node, long now) {
+        return isFull(node, now) && peer(node).deletionsWait;
+    }
+
+    /** As that node's {@link Reserve#isAtFloor}. */
+    public boolean isAtFloor(int node, long now) {
+        return isFull(node, now) && peer(node).diskAtFloor;
     }
 
     private Peer peer(int node) {

@@ -15,6 +15,8 @@ import java.util.Queue;
 
 /** Group commit: while one batch is being synced, the records of all groups gather for the next. */
 public final class SharedLog {
+    private static final int SEQUENCE_BYTES = 11;
+
     private final Environment environment;
     private final Clock clock;
     private final Counters counters;
@@ -33,6 +35,7 @@ public final class SharedLog {
     private final Queue<Runnable> ready = new ArrayDeque<>();
     private long durable;
     private long totalBytes;
+    private long fileBytes;
 
     SharedLog(Environment environment, Settings settings, Clock clock, Counters counters) {
         this.environment = environment;
@@ -42,10 +45,11 @@ public final class SharedLog {
     }
 
     /** Until this call the node is repeating what its log says, so new records and actions are dropped. */
-    public void endReplay(long lastSequence, long replayedBytes) {
+    public void endReplay(long lastSequence, long replayedBytes, long replayedFileBytes) {
         replaying = false;
         durable = lastSequence;
         totalBytes = replayedBytes;
+        fileBytes = replayedFileBytes;
     }
 
     public boolean isReplaying() {
@@ -132,7 +136,12 @@ public final class SharedLog {
         return totalBytes;
     }
 
-    /** The same, with what is not durable yet. */
+    /** What those take in the files, where each batch is padded. */
+    public long fileBytes() {
+        return fileBytes;
+    }
+
+    /** As {@link #totalBytes}, with what is not durable yet. */
     public long appendedBytes() {
         return totalBytes + backlogBytes();
     }
@@ -147,8 +156,9 @@ public final class SharedLog {
         }
         counters.increment(Counter.LOG_SYNCS);
         counters.add(Counter.LOG_BYTES, syncingBytes);
-        // Even an empty batch takes room in the file.
+        // Even an empty batch has to be replayed.
         totalBytes += syncingBytes + 64;
+        fileBytes += environment.log().bytesFor(syncingBytes + SEQUENCE_BYTES);
         durable = sequence;
         syncing = false;
         syncingBytes = 0;

@@ -80,14 +80,20 @@ final class Prewrites {
             return false;
         }
         if (context.peers.anyFull() || context.disk.isFull()) {
-            // A deletion may use the reserve, since that is how room is made.
-            boolean needsRoom = call.request().getPrewrite().hasValue() && !tenure.hasRoom();
+            // A deletion may use a share of the reserve, since that is how room is made.
+            boolean isPut = call.request().getPrewrite().hasValue();
+            boolean needsFullNode = !tenure.hasRoom();
             long start = call.request().getTimestamp();
             boolean isSmall = false;
             for (int voter : tenure.voters()) {
-                if (needsRoom && context.fitness.isFull(voter)) {
+                if (needsFullNode && isPut && context.fitness.isFull(voter)) {
                     context.count(Counter.DISK_FULL_REFUSALS);
                     call.reply(Code.DISK_FULL, "the disk of node " + voter + " is full: free space or add nodes");
+                    return false;
+                }
+                if (needsFullNode && context.fitness.holdsDeletionsBack(voter) && tenure.isKeepingUp(voter)) {
+                    context.count(Counter.DISK_FULL_REFUSALS);
+                    call.reply(Code.DISK_FULL, "the disk of node " + voter + " is full: earlier deletions are being freed");
                     return false;
                 }
                 Peers.LockRule rule = context.peers.lockRule(voter);

@@ -223,6 +223,10 @@ public final class Host implements Wires.Endpoint {
         return Objects.requireNonNull(boot, "the node is down").node.inspect(EVERYTHING);
     }
 
+    public boolean needsRoomOfDamagedData() {
+        return Objects.requireNonNull(boot, "the node is down").node.needsRoomOfDamagedData();
+    }
+
     /** Ends the node, and with that adds its counters to the world's. */
     public void retire() {
         wanted = false;

@@ -33,6 +33,7 @@ public final class MemoryLog implements Log {
     private final Deque<Failure> failures = new ArrayDeque<>();
     private Consumer<LogBatch> witness = batch -> {};
     private long dropped;
+    private int blockBytes = 1;
     private long freeBytes = Long.MAX_VALUE;
 
     MemoryLog copy() {
@@ -63,7 +64,26 @@ public final class MemoryLog implements Log {
     }
 
     public void setFull(boolean full) {
-        freeBytes = full ? 1 << 20 : Long.MAX_VALUE;
+        setFreeBytes(full ? 1 << 20 : Long.MAX_VALUE);
+    }
+
+    public void setFreeBytes(long bytes) {
+        freeBytes = bytes;
+    }
+
+    /** Batches take whole blocks of this size. */
+    public void setBlockBytes(int bytes) {
+        blockBytes = bytes;
+    }
+
+    /** What the batches take that have not been dropped. */
+    public long bytes() {
+        return batches.stream().mapToLong(stored -> bytesFor(stored.batch.getSerializedSize())).sum();
+    }
+
+    @Override
+    public long bytesFor(long batchBytes) {
+        return Math.ceilDiv(batchBytes, blockBytes) * blockBytes;
     }
 
     @Override

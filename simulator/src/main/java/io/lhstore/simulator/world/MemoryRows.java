@@ -37,6 +37,7 @@ public final class MemoryRows implements Rows {
     private final List<Range> clears = new ArrayList<>();
     private ByteString checkpoint = ByteString.EMPTY;
     private Consumer<RowChange> witness = change -> {};
+    private boolean freeingSpace;
     private long sequence;
     private long collectedAt;
     private long safePoint;
@@ -293,6 +294,15 @@ public final class MemoryRows implements Rows {
                 closed = true;
             }
         };
+    }
+
+    public void setFreeingSpace(boolean freeing) {
+        freeingSpace = freeing;
+    }
+
+    @Override
+    public boolean isFreeingSpace() {
+        return freeingSpace;
     }
 
     @Override

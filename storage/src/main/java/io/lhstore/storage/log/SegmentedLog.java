@@ -272,8 +272,9 @@ public final class SegmentedLog implements Log, AutoCloseable {
             (oldest.isSpent ? spent : spare).add(oldest);
         }
         try {
-            // As many spares stay as the log needed since it was last cut.
-            while (bytesOf(live) < needed && bytesOf(spare) > needed) {
+            // As many spares stay as the log needed since it was last cut, unless clean-up needs the room.
+            long kept = disk.isShortOfRoom() ? 0 : bytesOf(live) < needed ? needed : Long.MAX_VALUE;
+            while (bytesOf(spare) > kept) {
                 Files.delete(spare.removeFirst().file);
             }
         } catch (IOException e) {
@@ -287,6 +288,11 @@ public final class SegmentedLog implements Log, AutoCloseable {
         live.forEach(segment -> segment.isSpent = true);
         spent.addAll(spare);
         spare.clear();
+    }
+
+    @Override
+    public long bytesFor(long batchBytes) {
+        return LogFrame.span(Math.toIntExact(batchBytes));
     }
 
     @Override

@@ -1,0 +1,102 @@
+package io.lhstore.core.replica;
+
+import io.lhstore.core.replica.EventLog.Kind;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Period;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.wire.PeerMessage;
+import io.lhstore.protocol.wire.Spared;
+import io.lhstore.raft.Leader;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * A replica that is left behind on a full disk gets no deletions either. So its leader tells it how large the bucket is
+ * now, and that the others are safe without it. If it holds more, it gives up its rows, and takes a snapshot once it has room.
+ */
+public final class FullDisks {
+    /** The feature level from which nodes tell each other more than that a disk is full. */
+    public static final int LEVEL = 4;
+
+    /** Sizes are estimates, so a replica must be larger than its bucket by this share. */
+    private static final int MARGIN_SHARE = 32;
+
+    /** A leader's word counts until it should have been repeated so many times. */
+    private static final int REPEATS = 3;
+
+    private final Context context;
+    private final Replicas replicas;
+    private final Period period;
+    private final Map<Integer, Long> sparedAt = new HashMap<>();
+    private long hadRoomAt;
+
+    FullDisks(Context context, Replicas replicas) {
+        this.context = context;
+        this.replicas = replicas;
+        period = context.every(Setting.ELECTION_MILLIS);
+    }
+
+    void tick() {
+        if (!context.disk.isFull()) {
+            hadRoomAt = context.now();
+            sparedAt.clear();
+        }
+        if (context.peers.anyFull() && context.layout.featureLevel() >= LEVEL && period.isDue()) {
+            replicas.active().forEach(this::tellSpared);
+        }
+    }
+
+    private void tellSpared(Replica replica) {
+        Leader leader = replica.raft().leading();
+        Machine machine = replica.machine();
+        if (leader != null && machine != null) {
+            leader.forEachSpared(node -> context.outbox.send(
+                    node,
+                    PeerMessage.newBuilder()
+                            .setSpared(Spared.newBuilder()
+                                    .setGroup(replica.group())
+                                    .setCommit(replica.raft().applied())
+                                    .setLevel(machine.level())
+                                    .setBytes(replica.bytes()))
+                            .build()));
+        }
+    }
+
+    public void receive(Spared spared) {
+        Replica replica = replicas.find(spared.getGroup());
+        if (replica == null || !context.disk.isFull()) {
+            return;
+        }
+        sparedAt.put(replica.group(), context.now());
+        Machine machine = replica.machine();
+        // An old copy is still worth something if the others are lost, so a disk first gets time to find room otherwise.
+        if (machine != null
+                && context.now() - hadRoomAt > context.settings.get(Setting.REPAIR_MILLIS)
+                && replica.raft().lastIndex() < spared.getCommit()
+                && isLarger(replica.bytes() >> Math.max(0, spared.getLevel() - machine.level()), spared.getBytes())) {
+            context.count(Counter.REPLICAS_DISCARDED);
+            replica.note(Kind.MOVES, () -> "has shrunk since this full disk was left behind, which deletes its replica");
+            replica.discard();
+        }
+    }
+
+    private static boolean isLarger(long own, long bucket) {
+        return own > bucket + bucket / MARGIN_SHARE;
+    }
+
+    /** Whether each group that the table gives to this node is here in full, or is safe without it. */
+    public boolean areAllRefilledOrSpared() {
+        long since = context.now() - REPEATS * context.settings.get(Setting.ELECTION_MILLIS);
+        return IntStream.range(Groups.ORACLE, context.layout.buckets())
+                .filter(replicas.mover::isHome)
+                .allMatch(group -> isRefilled(group) || sparedAt.getOrDefault(group, Long.MIN_VALUE) >= since);
+    }
+
+    private boolean isRefilled(int group) {
+        Replica replica = replicas.find(group);
+        return replica != null && replica.machine() != null && replica.raft().isProven() && !replica.raft().isEmptied();
+    }
+}

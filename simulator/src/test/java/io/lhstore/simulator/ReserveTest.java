@@ -1,0 +1,136 @@
+package io.lhstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.world.Host;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** A full node keeps the room that it needs to free space, and deleting data is enough to get out. */
+class ReserveTest extends Script {
+    private static final int ROWS = 40;
+
+    private final String value = new Random(1)
+            .ints(50_000, '!', '~')
+            .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+            .toString();
+
+    ReserveTest() {
+        controlNodes = 3;
+        settings = settings.with(Setting.REPAIR_MILLIS, 5000).with(Setting.BATCH_BYTES, 64 << 10);
+    }
+
+    private void putRows(int bytes) {
+        for (int row = 0; row < ROWS; row++) {
+            put("row" + row + "/", value.substring(0, bytes));
+        }
+    }
+
+    private static long logged(Host host) {
+        return host.inspect().getCountersOrThrow("log_bytes");
+    }
+
+    @Test
+    void smallCommitsDoNotGrowTheLogBeyondItsBound() {
+        settings = settings.with(Setting.CHECKPOINT_BYTES, 400_000);
+        start(3, 1);
+        Host host = leader(0);
+        host.disk().log().setBlockBytes(4096);
+        for (int commit = 0; commit < 300; commit++) {
+            put("k/", "v");
+            assertThat(host.disk().log().bytes()).isLessThan(800_000);
+        }
+    }
+
+    @Test
+    void deletionsWaitUntilTheEarlierOnesAreFreed() {
+        start(3, 1);
+        Host full = followers(0).getFirst();
+        full.disk().rows().setFreeingSpace(true);
+        cluster.hosts().forEach(host -> host.disk().log().setFull(true));
+        seconds(1);
+        long before = logged(full);
+
+        Response.Code code = Response.Code.OK;
+        for (int row = 0; row < 200 && code == Response.Code.OK; row++) {
+            code = tryToDelete(row + value.substring(0, 3000).replace('/', '-') + "/");
+        }
+        assertThat(code).isEqualTo(Response.Code.DISK_FULL);
+        assertThat(logged(full) - before).isBetween(100_000L, 500_000L);
+
+        full.disk().rows().setFreeingSpace(false);
+        seconds(1);
+        assertThat(tryToDelete("k/")).isEqualTo(Response.Code.OK);
+        cluster.hosts().forEach(host -> host.disk().log().setFull(false));
+    }
+
+    private Response.Code tryToDelete(String key) {
+        long start = timestamp();
+        var deletion = prewrite(key, start, key, "");
+        deletion.getPrewriteBuilder().clearValue();
+        Response.Code code = await(ask(leader(0), deletion)).getCode();
+        await(ask(leader(0), rollback(key, start)));
+        return code;
+    }
+
+    @Test
+    void aFullFollowerIsNotSentMoreThanItHasRoomFor() {
+        start(3, 1);
+        Host full = followers(0).getFirst();
+        Host dead = followers(0).getLast();
+        full.disk().log().setFull(true);
+        seconds(1);
+        putRows(value.length());
+        long before = logged(full);
+        dead.crash();
+        seconds(10);
+
+        assertThat(logged(full) - before).isLessThan(1 << 20);
+        full.disk().log().setFull(false);
+        put("k/", "again");
+        dead.start();
+    }
+
+    @Test
+    void aFullFollowerGivesUpItsRowsOnlyOnceTheOthersHaveDeletedThem() {
+        start(3, 1);
+        putRows(1000);
+        Host full = followers(0).getFirst();
+        seconds(2);
+        full.disk().log().setFull(true);
+        seconds(1);
+        put("k/", "written without it");
+        seconds(10);
+        assertThat(counter("replicas_discarded")).isZero();
+
+        for (int row = 0; row < ROWS / 2; row++) {
+            await(on(someone, begin(someone).write("row" + row + "/", null)::commit));
+        }
+        seconds(5);
+        assertThat(full.inspect().getCountersOrThrow("replicas_discarded")).isOne();
+
+        full.disk().log().setFull(false);
+        eventually("it has a new copy", () -> full.inspect().getCountersOrThrow("snapshots_installed") > 0);
+    }
+
+    @Test
+    void damagedDataGivesWayOnlyWhileTheOthersAreSafeWithoutIt() {
+        start(3, 1);
+        putRows(1000);
+        Host full = followers(0).getFirst();
+        Host other = followers(0).getLast();
+        Runnable heal = isolate(other.port());
+        restartEmpty(full);
+        full.disk().log().setFull(true);
+        for (int second = 0; second < 10; second++) {
+            seconds(1);
+            assertThat(full.needsRoomOfDamagedData()).isFalse();
+        }
+
+        heal.run();
+        eventually("the others are safe", () -> full.needsRoomOfDamagedData());
+        full.disk().log().setFull(false);
+    }
+}
