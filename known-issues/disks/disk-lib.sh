@@ -32,11 +32,7 @@ keys() {
   "$JAVA_HOME/bin/java" -Xmx1g -XX:+UseSerialGC --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
     -cp "$JAR:$D/classes" Keys "$LHSTORE_CLUSTER" "$@" 2>>"$D/keys.log"
 }
-# mib PATH, free_mib NAME
-mib() { du -sm "$1" 2>/dev/null | cut -f1; }
+# free_mib NAME
 free_mib() { df -m --output=avail "$D/$1" | tail -1 | tr -d ' '; }
-# flip FILE OFFSET: inverts one bit
-flip() { local byte; byte=$(od -An -tu1 -j "$2" -N1 "$1")
-  printf "\\$(printf %03o $((byte ^ 1)))" | dd of="$1" bs=1 seek="$2" conv=notrunc,fsync status=none; }
 # leave NAME MEBIBYTES: a file that stands for older data takes all of that disk but so much, before the node first starts
 leave() { mkdir "$D/$1/lost+found" 2>/dev/null; fallocate -l "$(($(free_mib "$1") - $2))M" "$D/$1/lost+found/other" || finish 2 "fallocate failed"; }

@@ -1,5 +1,6 @@
 package io.lhstore.simulator;
 
+import io.lhstore.simulator.world.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.settings.Setting;
@@ -122,15 +123,18 @@ class ReserveTest extends Script {
         Host full = followers(0).getFirst();
         Host other = followers(0).getLast();
         Runnable heal = isolate(other.port());
-        restartEmpty(full);
-        full.disk().log().setFull(true);
+        full.crash();
+        full.replaceDisk(Disk.empty());
+        full.disk().log().setFreeBytes(0);
+        full.start();
         for (int second = 0; second < 10; second++) {
             seconds(1);
             assertThat(full.needsRoomOfDamagedData()).isFalse();
         }
 
         heal.run();
-        eventually("the others are safe", () -> full.needsRoomOfDamagedData());
+        eventually("the others are safe", full::needsRoomOfDamagedData);
+        assertThat(full.inspect().getRefilling()).isTrue();
         full.disk().log().setFull(false);
     }
 }
