@@ -11,7 +11,6 @@ import java.util.function.*;
  * put FROM TO KEY_BYTES VALUE_BYTES        puts until TO or a failure, and prints the number below which all are stored
  * delete FROM TO KEY_BYTES                 the same for deletions
  * check FROM TO KEY_BYTES VALUE_BYTES      prints how many are right, absent and wrong
- * count SECONDS THREADS                    each thread rewrites one small key; prints the commits, and the first error
  * </pre>
  */
 public class Keys {
@@ -55,7 +54,6 @@ public class Keys {
                                 return null;
                             })));
                 case "check" -> check(store, n);
-                case "count" -> count(store, n[0], (int) n[1]);
                 default -> throw new IllegalArgumentException(args[1]);
             }
         }
@@ -76,26 +74,6 @@ public class Keys {
             }
         });
         System.out.println(right + " " + absent + " " + wrong);
-    }
-
-    static void count(Store store, long seconds, int threads) throws Exception {
-        long end = System.nanoTime() + seconds * 1_000_000_000;
-        AtomicLong commits = new AtomicLong();
-        AtomicReference<String> error = new AtomicReference<>();
-        inThreads(threads, thread -> {
-            try {
-                while (System.nanoTime() < end && error.get() == null) {
-                    store.transact(tx -> {
-                        tx.put(Key.of("count" + thread), commits.toString().getBytes());
-                        return null;
-                    });
-                    commits.incrementAndGet();
-                }
-            } catch (StoreException e) {
-                error.compareAndSet(null, e.getMessage());
-            }
-        });
-        System.out.println(commits + (error.get() == null ? "" : " " + error));
     }
 
     static long inBatches(long from, long to, long bytesEach, BiConsumer<Long, Long> batch) throws Exception {
