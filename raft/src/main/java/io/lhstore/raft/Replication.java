@@ -115,7 +115,8 @@ final class Replication {
     private boolean isFarBehind(Progress follower) {
         return follower.sent < log.oldest()
                 || (follower.sent < raft.commit()
-                        && log.bytes(follower.sent, raft.commit()) > raft.tuning().appendBytes());
+                        && log.bytes(follower.sent, raft.commit())
+                                > raft.tuning().appendBytes());
     }
 
     void sendEntries(Progress follower) {

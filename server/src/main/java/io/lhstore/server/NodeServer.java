@@ -218,17 +218,17 @@ final class NodeServer {
     }
 
     private void eraseDamaged(Instant before) {
-            workers.run(
-                    Lane.BULK,
-                    () -> {
-                        try {
-                            folder.eraseDamaged(before);
-                        } catch (IOException e) {
-                            LOG.warn("cannot delete the damaged data: {}", e.toString());
-                        }
-                        return before;
-                    },
-                    _ -> {});
+        workers.run(
+                Lane.BULK,
+                () -> {
+                    try {
+                        folder.eraseDamaged(before);
+                    } catch (IOException e) {
+                        LOG.warn("cannot delete the damaged data: {}", e.toString());
+                    }
+                    return before;
+                },
+                _ -> {});
     }
 
     /** On SIGTERM. It hangs up first, since Linux closes a process's sockets only after freeing its memory. */

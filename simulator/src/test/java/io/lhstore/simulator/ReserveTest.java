@@ -1,10 +1,10 @@
 package io.lhstore.simulator;
 
-import io.lhstore.simulator.world.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
 import java.util.Random;
 import org.junit.jupiter.api.Test;

@@ -298,11 +298,13 @@ final class Losses {
                 .forEach(id ->
                         obstacles.add("node %d does not answer, and %s needs it: bring it back, or add it to --lost"
                                 .formatted(id, Groups.name(group))));
-        // Its answer may be older than the move or the rebuilding that the table shows.
+        // Its answer may be older than the move or the rebuilding that the table shows. A table that came in pages
+        // may have placements that are newer than itself, and with the control group lost, no node will get further.
+        long version = Math.min(placement.getVersion(), layout.version());
         placement.getReplicasList().stream()
                 .filter(id -> Groups.isBucket(group)
                         && nodes.containsKey(id)
-                        && nodes.get(id).getTableVersion() < placement.getVersion())
+                        && nodes.get(id).getTableVersion() < version)
                 .forEach(id -> obstacles.add("node " + id + LAGS));
         emptied.stream()
                 .filter(id -> !lost.contains(id))

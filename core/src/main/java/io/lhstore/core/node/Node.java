@@ -1,6 +1,5 @@
 package io.lhstore.core.node;
 
-import io.lhstore.core.replica.FullDisks;
 import com.google.protobuf.MessageLite;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.control.ControlGroup;
@@ -11,6 +10,7 @@ import io.lhstore.core.oracle.Oracle;
 import io.lhstore.core.oracle.OracleWatch;
 import io.lhstore.core.recovery.HighWater;
 import io.lhstore.core.recovery.RecoveryDuties;
+import io.lhstore.core.replica.FullDisks;
 import io.lhstore.core.replica.Machine;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.routing.Admission;

@@ -1,7 +1,7 @@
 package io.lhstore.core.node;
 
-import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.io.Log;
+import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;

@@ -72,13 +72,15 @@ public final class FullDisks {
         }
         sparedAt.put(replica.group(), context.now());
         Machine machine = replica.machine();
-        // An old copy is still worth something if the others are lost, so a disk first gets time to find room otherwise.
+        // An old copy is still worth something if the others are lost, so a disk first gets time to find room
+        // otherwise.
         if (machine != null
                 && context.now() - hadRoomAt > context.settings.get(Setting.REPAIR_MILLIS)
                 && replica.raft().lastIndex() < spared.getCommit()
                 && isLarger(replica.bytes() >> Math.max(0, spared.getLevel() - machine.level()), spared.getBytes())) {
             context.count(Counter.REPLICAS_DISCARDED);
-            replica.note(Kind.MOVES, () -> "has shrunk since this full disk was left behind, which deletes its replica");
+            replica.note(
+                    Kind.MOVES, () -> "has shrunk since this full disk was left behind, which deletes its replica");
             replica.discard();
         }
     }
@@ -97,6 +99,9 @@ public final class FullDisks {
 
     private boolean isRefilled(int group) {
         Replica replica = replicas.find(group);
-        return replica != null && replica.machine() != null && replica.raft().isProven() && !replica.raft().isEmptied();
+        return replica != null
+                && replica.machine() != null
+                && replica.raft().isProven()
+                && !replica.raft().isEmptied();
     }
 }

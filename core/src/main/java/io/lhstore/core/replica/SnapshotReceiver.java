@@ -107,7 +107,8 @@ final class SnapshotReceiver {
         // A member that missed the group's move could otherwise revive it on emptied former members.
         boolean outdated = replicas.mover.isRemoved(replica.group(), point.getConfigurationIndex());
         // A leader offers a full node its own bucket again only when the group can't do without it.
-        boolean noRoom = diskFull && !(replicas.mover.isHome(replica.group()) && context.reserve.hasRoomFor(offer.getBytes()));
+        boolean noRoom =
+                diskFull && !(replicas.mover.isHome(replica.group()) && context.reserve.hasRoomFor(offer.getBytes()));
         if (useless
                 || outdated
                 || (bucket && (busy || noRoom))

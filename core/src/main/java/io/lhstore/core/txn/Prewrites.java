@@ -93,7 +93,9 @@ final class Prewrites {
                 }
                 if (needsFullNode && context.fitness.holdsDeletionsBack(voter) && tenure.isKeepingUp(voter)) {
                     context.count(Counter.DISK_FULL_REFUSALS);
-                    call.reply(Code.DISK_FULL, "the disk of node " + voter + " is full: earlier deletions are being freed");
+                    call.reply(
+                            Code.DISK_FULL,
+                            "the disk of node " + voter + " is full: earlier deletions are being freed");
                     return false;
                 }
                 Peers.LockRule rule = context.peers.lockRule(voter);

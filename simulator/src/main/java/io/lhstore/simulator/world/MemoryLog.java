@@ -78,7 +78,9 @@ public final class MemoryLog implements Log {
 
     /** What the batches take that have not been dropped. */
     public long bytes() {
-        return batches.stream().mapToLong(stored -> bytesFor(stored.batch.getSerializedSize())).sum();
+        return batches.stream()
+                .mapToLong(stored -> bytesFor(stored.batch.getSerializedSize()))
+                .sum();
     }
 
     @Override
