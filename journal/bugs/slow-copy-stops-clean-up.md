@@ -17,13 +17,14 @@ A copy read one RocksDB snapshot from start to end, with the old versions. Rocks
 A copy moves on to a new snapshot, between two keys, when the safe point has risen by 5 s. Its rows so run ahead of its state, as they do after any restart, and the log catches up.
 Each part already brought the sender's safe point, so receivers of 0.3.0 need nothing new. If any of the range is cleared meanwhile, as when a child moves away, the copy stays on its snapshot.
 So does one that has read twice the range's first size: my first version never ended if the range grew faster than it was read.
+That still copied a growing row twice over, which `LargeRowTest` caught, so a copy also stays while its range is over a quarter larger than at first.
 
 Raising the floor under one snapshot lost: the snapshot would keep deleted small values in the tables, and erasure would count them as gone.
 
 ## Test
 
 `RocksRowsTest.spaceComesBackBesideASlowCopy`: without the fix, 50 MB stayed where 20 MiB may. `RowsContract` has what a copy gives after a clean-up, which failed too, and after a clear.
-`aCopyEndsThoughItsRangeGrowsFasterThanItIsRead` failed with the first version.
+`aCopyEndsThoughItsRangeGrowsFasterThanItIsRead` failed with the first version, and `aCopyLeavesMuchGrowthToTheLog` with the second.
 The simulator's copies move on at every rise of the safe point.
 
 ## Cost

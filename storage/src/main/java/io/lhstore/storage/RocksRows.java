@@ -223,7 +223,7 @@ final class RocksRows implements Rows, AutoCloseable {
                         writer,
                         range,
                         kind,
-                        sample.sizes(List.of(range))[0],
+                        () -> sample.sizes(List.of(range))[0],
                         () -> safePoint,
                         exports::remove);
                 exports.add(export);

@@ -282,6 +282,23 @@ class RocksRowsTest extends RowsContract {
     }
 
     @Test
+    void aCopyLeavesMuchGrowthToTheLog() {
+        ByteString value = noise(new Random(1), 1 << 20);
+        IntFunction<RowChange> item = i -> new Version(key("row", "%06d".formatted(i)), 9, 10, value);
+        IntStream.range(0, 10).forEach(i -> write(item.apply(i)));
+        try (Rows.Export copy = rows.copy(Range.ALL)) {
+            int copied = copy.next(1).size();
+            IntStream.range(10, 20).forEach(i -> write(item.apply(i)));
+            rows.collect(1L << 40);
+            for (int part; (part = copy.next(1).size()) > 0; ) {
+                copied += part;
+            }
+
+            assertThat(copied).isEqualTo(10);
+        }
+    }
+
+    @Test
     void spaceComesBackAfterAMoveOfOneHugeRow() throws InterruptedException {
         ByteString value = noise(new Random(1), 100_000);
         for (int i = 0; i < 2500; i++) {

@@ -56,6 +56,8 @@ public final class RangeExport implements Rows.Export {
     private final RowWriter writer;
     private final Kind kind;
     private final LongSupplier safePoint;
+    private final LongSupplier liveBytes;
+    private final long firstBytes;
     private final Consumer<RangeExport> onClose;
 
     private volatile Basis basis;
@@ -75,7 +77,7 @@ public final class RangeExport implements Rows.Export {
             RowWriter writer,
             Range range,
             Kind kind,
-            long liveBytes,
+            LongSupplier liveBytes,
             LongSupplier safePoint,
             Consumer<RangeExport> onClose) {
         this.database = database;
@@ -85,7 +87,9 @@ public final class RangeExport implements Rows.Export {
         this.writer = writer;
         this.safePoint = safePoint;
         this.kind = kind;
-        renewableBytes = kind == Kind.COPY ? 2 * liveBytes + SLACK_BYTES : 0;
+        this.liveBytes = liveBytes;
+        firstBytes = liveBytes.getAsLong();
+        renewableBytes = kind == Kind.COPY ? 2 * firstBytes + SLACK_BYTES : 0;
         this.onClose = onClose;
         basis = new Basis(writer.pin(), safePoint.getAsLong());
     }
@@ -113,7 +117,7 @@ public final class RangeExport implements Rows.Export {
             cursor = new Cursor(Database.startOf(range), Database.startOf(range));
         }
         boolean commitsOnly = kind == Kind.COMMITS;
-        boolean renews = renewableBytes > 0 && safePoint.getAsLong() - basis.safePoint >= RENEWAL;
+        boolean renews = renewableBytes > 0 && safePoint.getAsLong() - basis.safePoint >= RENEWAL && !hasGrown();
         List<RowChange> changes = new ArrayList<>();
         long size = 0;
         while (size < bytes) {
@@ -143,6 +147,11 @@ public final class RangeExport implements Rows.Export {
         }
         renewableBytes -= size;
         return changes;
+    }
+
+    /** The log brings what has been added, so a newer snapshot would send it twice. */
+    private boolean hasGrown() {
+        return liveBytes.getAsLong() > firstBytes + firstBytes / 4 + SLACK_BYTES;
     }
 
     /** After a clear, only the old snapshot still has the range. */
