@@ -9,8 +9,7 @@ until `restore --abandon`, which lost nothing.
 one that was left.
 
 **Fix.** If the table lists a whole restore that is done, the mark counts as absent. That restore began in an empty cluster, which 0.2.0's command
-can't load into. The table keeps only the last four jobs that ended, so after more the guard still stops such a cluster, and `status` says what to
-run.
+can't load into.
 
 **Test.** `OldRestoreTest` failed without the fix. The script now exits 0.
 

@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Directs a backup. All that it knows is in the archive, so any node can take over, also after the command's death. */
@@ -46,6 +47,9 @@ final class BackupJob {
 
     /** What an incremental backup follows. */
     private @Nullable Chain earlier;
+
+    /** The control group has been waited for in vain, which is done only once. */
+    private boolean uncontrolled;
 
     BackupJob(Store store, Archive archive, Crew crew, Errand job, Tally tally) {
         this.store = store;
@@ -128,10 +132,13 @@ final class BackupJob {
     /** With every backfill that has begun. A backup must also work without the control group, which then begins none. */
     private Layout currentLayout() {
         try {
-            return store.admin().copying().confirmedLayout();
+            if (!uncontrolled) {
+                return store.admin().copying().confirmedLayout();
+            }
         } catch (UnavailableException e) {
-            return store.admin().copying().newestLayout();
+            uncontrolled = true;
         }
+        return store.admin().copying().newestLayout();
     }
 
     private Plan plan(Layout layout, Snapshot snapshot) throws IOException {
@@ -150,9 +157,19 @@ final class BackupJob {
     }
 
     private List<Backfill> backfills(Layout layout, Snapshot snapshot) {
-        boolean fresh = job.getBackup().getTimestamp() == 0;
-        List<ClusterJob> jobs = fresh ? layout.jobs() : store.admin().copying().jobsSince(snapshot.timestamp(), layout);
-        return Backfill.of(jobs, layout.featureLevel(), snapshot.timestamp(), fresh);
+        long timestamp = snapshot.timestamp();
+        int level = layout.featureLevel();
+        if (job.getBackup().getTimestamp() != 0) {
+            return Backfill.of(store.admin().copying().jobsSince(timestamp, layout), level, timestamp, false);
+        }
+        // One may have begun between that table and the snapshot, while the place was read.
+        List<ClusterJob> later = currentLayout().jobs().stream()
+                .filter(now -> layout.jobs().stream().noneMatch(before -> before.getId() == now.getId()))
+                .toList();
+        return Stream.concat(
+                        Backfill.of(layout.jobs(), level, timestamp, true).stream(),
+                        Backfill.of(later, level, timestamp, false).stream())
+                .toList();
     }
 
     /** Each bucket answers for its own history. Asking one first leaves the place empty if the chain has ended. */

@@ -60,7 +60,7 @@ final class RecoveryReports {
                             + " fills it, except for the deletions that the cluster repeats: run it again if it is still wanted");
         }
         done.repeatedDeletions().forEach(sweep -> System.out.println("repeated by the cluster: lhstore " + sweep));
-        done.undoneSweeps().forEach(sweep -> System.out.println("may be partly undone: lhstore " + sweep));
+        done.undoneSweeps().forEach(sweep -> System.out.println(undone(sweep)));
         done.stoppedSweeps()
                 .forEach(sweep -> System.out.println("stopped, so run it again if it is wanted: lhstore " + sweep));
         done.hold()
@@ -106,6 +106,13 @@ final class RecoveryReports {
 
     private static String text(Key key) {
         return "(" + Escapes.escape(key.row()) + ", " + Escapes.escape(key.column()) + ")";
+    }
+
+    /** A rebuilt bucket has no history from before the recovery, so no rewind can be run again. */
+    static String undone(String sweep) {
+        return sweep.startsWith("rewind")
+                ? "may be partly undone, and can't be repeated, so write its keys in the lost ranges again: " + sweep
+                : "may be partly undone: lhstore " + sweep;
     }
 
     private static void print(Casualty casualty) {

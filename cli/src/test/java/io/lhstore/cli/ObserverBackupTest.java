@@ -11,8 +11,11 @@ import io.lhstore.client.Transaction;
 import io.lhstore.client.admin.Sweep;
 import io.lhstore.client.testing.Crashes;
 import io.lhstore.server.LocalCluster;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -80,6 +83,37 @@ class ObserverBackupTest {
                 }
                 store.admin().backups().save("file://" + folder.resolve("backup"), timestamp);
             }
+        }
+        assertAllPendingAfterRestore();
+    }
+
+    @Test
+    void aBackupHasTheRestOfABackfillThatBeganWhileItReadItsPlace() throws IOException, InterruptedException {
+        try (LocalCluster cluster = cluster("first");
+                Store store = cluster.builder().connect()) {
+            store.admin().backups().save("file://" + folder.resolve("full"));
+            Path manifest = folder.resolve("full/manifest.json");
+            Path aside = Files.move(manifest, folder.resolve("aside"));
+            assertThat(new ProcessBuilder("mkfifo", manifest.toString()).start().waitFor())
+                    .isZero();
+            CompletableFuture<?> saved = CompletableFuture.runAsync(
+                    () -> store.admin()
+                            .backups()
+                            .since("file://" + folder.resolve("full"))
+                            .save("file://" + folder.resolve("backup")),
+                    Thread::startVirtualThread);
+            CompletableFuture<Boolean> commit = new CompletableFuture<>();
+            // The pipe opens once the backup reads it.
+            try (OutputStream pipe = Files.newOutputStream(manifest)) {
+                Files.move(aside, manifest, StandardCopyOption.REPLACE_EXISTING);
+                startHeldBackfill(store, commit);
+                await().atMost(Duration.ofMinutes(2))
+                        .until(() -> store.admin().sweeps().list().getFirst().timestamp() != 0);
+                Files.copy(manifest, pipe);
+            }
+            await().atMost(Duration.ofMinutes(2)).until(() -> Files.exists(folder.resolve("backup/plan.json")));
+            commit.complete(false);
+            saved.join();
         }
         assertAllPendingAfterRestore();
     }

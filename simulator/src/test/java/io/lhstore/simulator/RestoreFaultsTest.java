@@ -479,6 +479,24 @@ class RestoreFaultsTest extends Script {
         assertThat(finish(second).getState()).isEqualTo(State.DONE);
     }
 
+    @Test
+    void theTableKeepsTheWholeRestoreThroughAnyNumberOfLaterOnes() {
+        start(3, 2);
+        long whole = finish(loading()).getId();
+        for (int i = 0; i < 8; i++) {
+            RestorePlan.Builder refill = PLAN.toBuilder()
+                    .addRanges(KeyGap.newBuilder().setLast(Range.of(0, 1).last()));
+            long id = submit(refill.build()).getId();
+            reach(now -> now.getId() == id && now.getState() != State.RUNNING);
+        }
+
+        AdminRequest.Builder ask = AdminRequest.newBuilder().setJob(JobOrder.getDefaultInstance());
+        assertThat(send(Request.newBuilder().setAdmin(ask)).getJobsList())
+                .map(ClusterJob::getId)
+                .contains(whole)
+                .hasSizeBetween(5, 6);
+    }
+
     private RestorePlan.Builder loseBucketZero() {
         controlNodes = 3;
         replicas = 1;

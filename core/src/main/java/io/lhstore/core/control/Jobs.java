@@ -57,6 +57,8 @@ final class Jobs {
         long id = nextRound();
         List<ClusterJob.Builder> ended = jobs.stream()
                 .filter(job -> job.getPlanCase() == wanted.getPlanCase() && job.getState() != State.RUNNING)
+                // It names the backup that may refill the cluster, and is where history begins.
+                .filter(job -> !(isOpenedWhole(job) && job.getRestore().getTimestamp() == horizon()))
                 .toList();
         jobs.add(wanted.setId(id).setRound(id).setState(State.RUNNING));
         for (ClusterJob.Builder old : ended.subList(0, Math.max(0, ended.size() - ENDED_KEPT))) {
@@ -75,11 +77,14 @@ final class Jobs {
     /** The timestamp of the last whole restore, below which no bucket answers, or 0. */
     long horizon() {
         return jobs.stream()
-                .filter(job -> job.getRestore().getPhase() == RestorePlan.Phase.OPENING
-                        && Restorations.isWhole(job.getRestore()))
+                .filter(Jobs::isOpenedWhole)
                 .mapToLong(job -> job.getRestore().getTimestamp())
                 .max()
                 .orElse(0);
+    }
+
+    private static boolean isOpenedWhole(ClusterJob.Builder job) {
+        return job.getRestore().getPhase() == RestorePlan.Phase.OPENING && Restorations.isWhole(job.getRestore());
     }
 
     void hear(Report report) {
