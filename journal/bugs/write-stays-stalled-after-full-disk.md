@@ -6,7 +6,9 @@
 RocksDB's log had a flush that met the full disk, a failure to save the options, and last "Stopping writes because we have 2 immutable memtables".
 Of two more runs, one got past that case and the other was cut off. One run of 0.3.0 did not end within 130 s, twice the usual time, but no stack was taken of it.
 
-**Cause.** Not known. A lead: `JobSizes.fit` changes options while RocksDB has a background error, and again as it recovers, with a writer stalled.
+One more run, after the changes to [the reserve](../reserve.md), did not end within 280 s. No stack was taken of it.
+
+**Cause.** Not known. A lead: `JobSizes.fit` changes options while RocksDB has a background error, and again as it recovers, with a writer stalled. Another: RocksDB recovers only while no flush is queued, and a write that filled a second memtable has queued one.
 
 **Fix.** None yet.
 
