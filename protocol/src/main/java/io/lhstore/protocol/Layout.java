@@ -1,6 +1,7 @@
 package io.lhstore.protocol;
 
 import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.Listing;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.protocol.wire.ObserverSet;
@@ -8,6 +9,7 @@ import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Table;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -39,6 +41,9 @@ public final class Layout {
 
     private long recoveryVersion;
 
+    /** By number, and so by version. */
+    private final List<Listing> listings = new ArrayList<>();
+
     private Placements placements = new Placements(1);
     private Excused excused = Excused.NONE;
     private final Map<Long, Table> deltas = new HashMap<>();
@@ -51,6 +56,7 @@ public final class Layout {
         // The first change from a rebuilt control group lists everything. What else the lost one added never was.
         if (version() == 0 || Generations.isReplaced(version(), table.getVersion())) {
             members.clear();
+            listings.clear();
             memberVersions = new long[0];
             placements = new Placements(table.getParameters().getReplicas());
         }
@@ -58,6 +64,7 @@ public final class Layout {
                 .clearSince()
                 .clearMembers()
                 .clearRecovery()
+                .clearListings()
                 .clearPlacements()
                 .clearPackedPlacements()
                 .build();
@@ -66,6 +73,11 @@ public final class Layout {
         if (table.hasRecovery()) {
             recovery = table.getRecovery();
             recoveryVersion = table.getVersion();
+        }
+        for (Listing listing : table.getListingsList()) {
+            if (listing.getNumber() == listings.size()) {
+                listings.add(listing);
+            }
         }
         for (Member member : table.getMembersList()) {
             members.put(member.getId(), member);
@@ -82,7 +94,9 @@ public final class Layout {
 
     /** What a copy at that version lacks, unpacked, however much that is. */
     public Table since(long version) {
-        return delta(version, 0, Integer.MAX_VALUE, Integer.MAX_VALUE).build();
+        return delta(version, 0, Integer.MAX_VALUE, Integer.MAX_VALUE)
+                .addAllListings(listings.subList(firstListingAfter(version), listings.size()))
+                .build();
     }
 
     /** As much of that as one frame can hold. A client finds the other buckets by way of their ancestors. */
@@ -92,12 +106,41 @@ public final class Layout {
 
     /** One page of what a copy at that version lacks, for {@link TablePages}, with at most so many placements. */
     public Table page(long version, int page, int most) {
+        if (page >= TablePages.LISTINGS) {
+            return listingPage(version, page);
+        }
         Function<Long, Table> make = since -> {
             Table.Builder delta = delta(since, Math.max(0, page), Math.min(FEW, most / 2), most);
             delta.getJobsBuilderList().forEach(job -> job.getProgressBuilder().clearCheckpoint());
             return delta.build();
         };
         return isShared(version, page) ? deltas.computeIfAbsent(version, make) : make.apply(version);
+    }
+
+    /** As {@link #page}, but the last one leads on to the listings, which every node keeps. */
+    public Table pageForNode(long version, int page, int most) {
+        Table table = page(version, page, most);
+        int listing = firstListingAfter(version);
+        return page < TablePages.LISTINGS && table.getNextPage() == 0 && listing < listings.size()
+                ? table.toBuilder().setNextPage(TablePages.LISTINGS + listing).build()
+                : table;
+    }
+
+    private Table listingPage(long version, int page) {
+        int number = page - TablePages.LISTINGS;
+        Table.Builder table = header.toBuilder().clearJobs().setSince(version).setPage(page);
+        if (number < listings.size()) {
+            table.addListings(listings.get(number));
+        }
+        return table.setNextPage(number + 1 < listings.size() ? page + 1 : 0).build();
+    }
+
+    private int firstListingAfter(long version) {
+        int first = listings.size();
+        while (first > 0 && listings.get(first - 1).getVersion() > version) {
+            first--;
+        }
+        return first;
     }
 
     /** Whether that page is made only once, for all who ask. */
@@ -107,7 +150,9 @@ public final class Layout {
 
     /** All of it, as small as every node of the cluster can read it. */
     public Table whole() {
-        return featureLevel() >= 2 ? delta(0, 0, 0, Integer.MAX_VALUE).build() : since(0);
+        return featureLevel() >= 2
+                ? delta(0, 0, 0, Integer.MAX_VALUE).addAllListings(listings).build()
+                : since(0);
     }
 
     private Table.Builder delta(long version, int page, int plain, int most) {
@@ -192,6 +237,11 @@ public final class Layout {
     /** See {@link RecoveryPlans}. */
     public RecoveryPlan recovery() {
         return recovery;
+    }
+
+    /** See {@link StrandedList}. A client's copy has none. */
+    public List<Listing> listings() {
+        return Collections.unmodifiableList(listings);
     }
 
     public Parameters parameters() {

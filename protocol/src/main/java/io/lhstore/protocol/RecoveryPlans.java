@@ -49,7 +49,8 @@ public final class RecoveryPlans {
      */
     public static RecoveryPlan succeed(Layout layout, RecoveryPlan plan) {
         RecoveryPlan last = layout.recovery();
-        RecoveryPlan.Builder next = plan.toBuilder().clearTransactions().clearEarlier();
+        RecoveryPlan.Builder next =
+                plan.toBuilder().clearTransactions().clearEarlier().setListings(last.getListings());
         next.addAllUndone(undone(layout.jobs(), plan));
         if (isRunning(last)) {
             next.addAllStopped(last.getStoppedList()).setHold(last.getHold());

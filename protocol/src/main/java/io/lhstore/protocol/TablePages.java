@@ -11,6 +11,9 @@ public final class TablePages {
     /** About the least that a packed placement takes. */
     private static final int PLACEMENT_BYTES = 8;
 
+    /** The page of the first listing, above those of all placements. */
+    public static final int LISTINGS = 1 << 30;
+
     private Table.@Nullable Builder begun;
 
     /** How many placements a page of about that size has. */
@@ -43,6 +46,7 @@ public final class TablePages {
                 && page.getVersion() >= begun.getVersion()) {
             begun.addAllPlacements(page.getPlacementsList())
                     .addAllPackedPlacements(page.getPackedPlacementsList())
+                    .addAllListings(page.getListingsList())
                     .setNextPage(page.getNextPage());
         }
         if (begun == null || begun.getNextPage() != 0) {

@@ -9,9 +9,11 @@ import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RecoveryPlans;
 import io.lhstore.protocol.Shelved;
+import io.lhstore.protocol.StrandedList;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.Coordinated;
 import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Listing;
 import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Placement;
@@ -25,9 +27,11 @@ import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Violation;
 import io.lhstore.simulator.world.Wires.Port;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -73,6 +77,8 @@ final class LossCheck {
     private final List<Read> reads = new ArrayList<>();
     private final Map<Long, RecoveryPlan> plans = new LinkedHashMap<>();
 
+    private final Set<Listing> listings = new LinkedHashSet<>();
+
     /** By plan: when its buckets began to be rebuilt. */
     private final Map<Long, Long> rebuiltAt = new HashMap<>();
 
@@ -95,6 +101,7 @@ final class LossCheck {
         }
         for (PeerMessage message : frame.getPeerList()) {
             note(message.getDirective().getTable().getRecovery());
+            listings.addAll(message.getDirective().getTable().getListingsList());
         }
         frame.getResponsesList().forEach(response -> note(response.getTable().getRecovery()));
         return frame;
@@ -187,7 +194,7 @@ final class LossCheck {
             }
         });
         checkRestores(restorer.opened());
-        plans.values().forEach(plan -> plan.getTransactionsList().forEach(this::checkListed));
+        plans.values().forEach(plan -> listOf(plan).forEach(this::checkListed));
         transactions.values().forEach(this::checkWrites);
         reads.stream().filter(read -> !isPage(read.key)).forEach(read -> checkRead(read, restorer));
         cluster.world.count("reads checked across a recovery", reads.size());
@@ -211,6 +218,10 @@ final class LossCheck {
                 cluster.world.count("restored keys checked across a recovery", 1);
             }
         }
+    }
+
+    private Collection<StrandedTransaction> listOf(RecoveryPlan plan) {
+        return StrandedList.of(plan, listings).all();
     }
 
     private void checkListed(StrandedTransaction listed) {
@@ -276,7 +287,7 @@ final class LossCheck {
     private Stream<StrandedTransaction> rollbacksOf(Transaction writer, Predicate<RecoveryPlan> among) {
         return plans.values().stream()
                 .filter(among)
-                .flatMap(plan -> plan.getTransactionsList().stream())
+                .flatMap(plan -> listOf(plan).stream())
                 .filter(listed -> listed.getStart() == writer.start && listed.getDecided() && listed.getCommit() == 0);
     }
 

@@ -7,7 +7,9 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lineages;
 import io.lhstore.protocol.RecoveryPlans;
+import io.lhstore.protocol.StrandedList;
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Listing;
 import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
@@ -15,7 +17,6 @@ import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
-import io.lhstore.protocol.wire.StrandedTransaction;
 import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask;
 import java.util.Collection;
@@ -25,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,8 +55,15 @@ public final class Recovery {
         /** Where a lost control group is rebuilt. */
         private final @Nullable String controlHost;
 
-        private Plan(RecoveryPlan recorded, boolean begun, @Nullable String controlHost) {
-            this.recorded = recorded;
+        /** The cluster's recoveries up to this one. */
+        private final List<RecoveryPlan> history;
+
+        private final List<Listing> listings;
+
+        private Plan(List<RecoveryPlan> history, List<Listing> listings, boolean begun, @Nullable String controlHost) {
+            this.history = history;
+            this.listings = listings;
+            recorded = history.get(history.size() - 1);
             this.begun = begun;
             this.controlHost = controlHost;
         }
@@ -89,8 +98,7 @@ public final class Recovery {
 
         /** Whole once it is done. */
         public List<Casualty> casualties() {
-            return recorded.getTransactionsList().stream()
-                    .filter(StrandedTransaction::getDecided)
+            return StrandedList.of(history, listings).decided().stream()
                     .map(Casualty::of)
                     .toList();
         }
@@ -126,8 +134,8 @@ public final class Recovery {
 
         /** The recoveries before it, oldest first, once it has begun. One that is not done was taken over by the next. */
         public List<Plan> earlier() {
-            return recorded.getEarlierList().stream()
-                    .map(plan -> new Plan(plan, true, null))
+            return IntStream.rangeClosed(1, recorded.getEarlierCount())
+                    .mapToObj(count -> new Plan(history.subList(0, count), listings, true, null))
                     .toList();
         }
 
@@ -151,10 +159,12 @@ public final class Recovery {
 
     private final Link link;
     private final RandomGenerator random;
+    private final FetchedListings listings;
 
     public Recovery(Link link, RandomGenerator random) {
         this.link = link;
         this.random = random;
+        listings = new FetchedListings(link);
     }
 
     /** The nodes that are silent or have lost copies, and those that an unfinished recovery names. */
@@ -179,8 +189,12 @@ public final class Recovery {
 
     /** The recovery that is under way, or else the last one. */
     public Optional<Plan> last() {
-        RecoveryPlan last = link.look(Cluster.BRIEF).layout().recovery();
-        return last.hasLineage() ? Optional.of(new Plan(last, true, null)) : Optional.empty();
+        View view = link.look(Cluster.BRIEF);
+        return view.layout().recovery().hasLineage() ? Optional.of(recorded(view)) : Optional.empty();
+    }
+
+    private Plan recorded(View view) {
+        return new Plan(RecoveryPlans.all(view.layout().recovery()).toList(), listings.of(view), true, null);
     }
 
     /**
@@ -213,17 +227,17 @@ public final class Recovery {
         });
         RecoveryPlan last = view.layout().recovery();
         if (losses.arePlanned()) {
-            return Optional.of(new Plan(last, true, null));
+            return Optional.of(recorded(view));
         } else if (losses.all().isEmpty() && !RecoveryPlans.isRunning(last)) {
             boolean repeated = !lost.isEmpty() && last.getLostList().containsAll(lost);
-            return repeated ? Optional.of(new Plan(last, true, null)) : Optional.empty();
+            return repeated ? Optional.of(recorded(view)) : Optional.empty();
         }
         RecoveryPlan plan = withLastOrders(losses.plan(random.nextLong(1, Long.MAX_VALUE)), view);
         String controlHost = RecoveryPlans.find(plan, Groups.CONTROL)
                 .map(LostGroup::getHost)
                 .map(id -> Objects.requireNonNull(view.layout().member(id)).getAddress())
                 .orElse(null);
-        return Optional.of(new Plan(plan, false, controlHost));
+        return Optional.of(new Plan(List.of(plan), List.of(), false, controlHost));
     }
 
     /** Adds what the nodes know of a lost control group's last orders. */

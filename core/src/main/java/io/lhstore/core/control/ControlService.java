@@ -12,6 +12,7 @@ import io.lhstore.protocol.TablePages;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Archive;
 import io.lhstore.protocol.wire.Holdup;
+import io.lhstore.protocol.wire.Listing;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Report;
 import io.lhstore.protocol.wire.Request;
@@ -130,6 +131,12 @@ public final class ControlService implements Service {
             boolean isNew = RecoveryPlans.id(plan) != RecoveryPlans.id(layout.recovery());
             change = toAmend(change)
                     .setRecovery(isNew ? lostDeletions.listedIn(plan) : plan)
+                    .build();
+        }
+        Listing.Builder listing = plan == null ? recovery.nextListing() : null;
+        if (listing != null) {
+            change = toAmend(change)
+                    .addListings(listing.setVersion(layout.version() + 1))
                     .build();
         }
         return archive.equals(Archive.getDefaultInstance())

@@ -36,7 +36,7 @@ final class TableExchange {
     }
 
     Table forNode(Layout source, long since, int page) {
-        return source.featureLevel() >= 2 ? source.page(since, page, pagePlacements) : source.since(since);
+        return source.featureLevel() >= 2 ? source.pageForNode(since, page, pagePlacements) : source.since(since);
     }
 
     Table forClient(Request.FetchTable fetch) {

@@ -7,6 +7,7 @@ import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.core.txn.BucketService;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.StrandedList;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Request;
@@ -31,12 +32,10 @@ final class OldLocks {
     /** From start to commit timestamp, or to 0 for a rollback. */
     private final Long2LongMap outcomes = new Long2LongOpenHashMap();
 
-    OldLocks(PeerContext context, RecoveryPlan plan) {
+    OldLocks(PeerContext context, RecoveryPlan plan, StrandedList listed) {
         this.context = context;
         timestamp = plan.getTimestamp();
-        plan.getTransactionsList().stream()
-                .filter(StrandedTransaction::getDecided)
-                .forEach(transaction -> outcomes.put(transaction.getStart(), transaction.getCommit()));
+        listed.decided().forEach(transaction -> outcomes.put(transaction.getStart(), transaction.getCommit()));
     }
 
     /** Returns whether no older transaction can commit here any more: it may have lost a lock with the disks. */

@@ -5,19 +5,18 @@ import io.lhstore.core.replica.Rebuilder;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
-import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.txn.BucketService;
 import io.lhstore.protocol.Generations;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RecoveryPlans;
+import io.lhstore.protocol.StrandedList;
 import io.lhstore.protocol.wire.Lineage;
 import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.RecoveryReport;
-import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.protocol.wire.StrandedTransaction;
@@ -38,6 +37,8 @@ public final class RecoveryDuties {
 
     private RecoveryPlan plan = RecoveryPlan.getDefaultInstance();
     private Findings findings = new Findings();
+    private StrandedList listed = new StrandedList();
+    private ReportPages pages;
     private OldLocks locks;
     private boolean searching;
     private long nextAt;
@@ -49,7 +50,12 @@ public final class RecoveryDuties {
         this.replicas = replicas;
         this.highWater = highWater;
         this.adopt = adopt;
-        locks = new OldLocks(context, plan);
+        pages = newPages();
+        locks = new OldLocks(context, plan, listed);
+    }
+
+    private ReportPages newPages() {
+        return new ReportPages(context, findings, () -> nextAt = 0);
     }
 
     /** With no control group to record it, a plan is recorded in the very step that rebuilds one. */
@@ -76,7 +82,14 @@ public final class RecoveryDuties {
         if (!RecoveryPlans.isSameStep(recorded, plan)) {
             plan = recorded;
             findings = new Findings();
-            locks = new OldLocks(context, plan);
+            pages = newPages();
+            if (context.layout.listings().size() < plan.getListings()) {
+                throw new IllegalStateException("table version " + context.layout.version() + " lacks a listing");
+            }
+            listed = RecoveryPlans.isRunning(plan)
+                    ? StrandedList.of(plan, context.layout.listings())
+                    : new StrandedList();
+            locks = new OldLocks(context, plan, listed);
             nextAt = 0;
             var _ = adopt.apply(plan.getLineage());
         }
@@ -95,10 +108,7 @@ public final class RecoveryDuties {
                 .setStep(plan.getStep())
                 .setNode(context.self());
         work(report);
-        report.addAllRanges(findings.done.encode()).addAllTransactions(findings.transactions());
-        Request.Builder request = Request.newBuilder();
-        request.getAdminBuilder().setRecoveryReport(report);
-        context.log.afterSync(() -> context.questions.add(new PeerContext.Question(request.build(), _ -> {})));
+        pages.send(report);
     }
 
     private void work(RecoveryReport.Builder report) {
@@ -152,7 +162,7 @@ public final class RecoveryDuties {
                     && bucket.fence() >= plan.getTimestamp()
                     && !findings.done.covers(bucket.range())) {
                 searching = true;
-                LongOpenHashSet starts = LongOpenHashSet.toSet(plan.getTransactionsList().stream()
+                LongOpenHashSet starts = LongOpenHashSet.toSet(listed.all().stream()
                         .filter(transaction -> !transaction.getDecided())
                         .mapToLong(StrandedTransaction::getStart));
                 CommitSearch.run(context, replica, starts, findings, () -> {

@@ -3,12 +3,15 @@ package io.lhstore.core.recovery;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.PeerContext;
+import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lineages;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RecoveryPlans;
+import io.lhstore.protocol.StrandedList;
 import io.lhstore.protocol.wire.Generation;
+import io.lhstore.protocol.wire.Listing;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.RecoveryPlan.Stage;
@@ -17,7 +20,11 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.protocol.wire.StrandedTransaction;
 import io.lhstore.protocol.wire.Table;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +46,14 @@ public final class RecoveryJob {
     private Findings findings = new Findings();
 
     private final Set<Integer> reporters = new HashSet<>();
+
+    /** By series, how many transactions its pages have brought without a gap. */
+    private final Map<Long, Integer> paged = new HashMap<>();
+
+    /** The next step, which waits until the table has the rest of its list. */
+    private RecoveryPlan.@Nullable Builder concluded;
+
+    private List<StrandedTransaction> unlisted = List.of();
     private long highest;
     private long timestamp;
     private boolean askingOracle;
@@ -82,6 +97,11 @@ public final class RecoveryJob {
         RecoveryReport report = call.request().getAdmin().getRecoveryReport();
         RecoveryPlan plan = current();
         if (report.getId() == RecoveryPlans.id(plan) && report.getStep() == plan.getStep()) {
+            if (report.getSkipped() > paged.getOrDefault(report.getSeries(), 0)) {
+                call.reply(Code.CONFLICT);
+                return;
+            }
+            paged.merge(report.getSeries(), report.getSkipped() + report.getTransactionsCount(), Math::max);
             reporters.add(report.getNode());
             highest = Math.max(highest, report.getHighest());
             findings.done.addEncoded(report.getRangesList());
@@ -105,6 +125,19 @@ public final class RecoveryJob {
         return next == null ? null : next.setStep(plan.getStep() + 1).build();
     }
 
+    /** The piece that the table should gain if {@link #nextChange} had no plan, or null. It too must apply first. */
+    public Listing.@Nullable Builder nextListing() {
+        if (unlisted.isEmpty()) {
+            return null;
+        }
+        List<StrandedTransaction> page = StrandedList.page(unlisted, context.settings.getInt(Setting.BATCH_BYTES));
+        unlisted = unlisted.subList(page.size(), unlisted.size());
+        return Listing.newBuilder()
+                .setNumber(layout.listings().size())
+                .setRecovery(RecoveryPlans.id(heardFor))
+                .addAllTransactions(page);
+    }
+
     /** Nodes may have joined since the plan was made, and may hold replicas by now. Nobody has named them as lost. */
     private RecoveryPlan sparingNewcomers(RecoveryPlan order, @Nullable Table change) {
         RecoveryPlan.Builder plan = order.toBuilder();
@@ -120,6 +153,9 @@ public final class RecoveryJob {
             heardFor = layout.recovery();
             findings = new Findings();
             reporters.clear();
+            paged.clear();
+            concluded = null;
+            unlisted = List.of();
             timestamp = 0;
         }
         return heardFor;
@@ -138,14 +174,38 @@ public final class RecoveryJob {
         } else if (plan.getStage() == Stage.SEALING) {
             return plan.toBuilder().setStage(Stage.REBUILDING);
         }
-        plan.getTransactionsList().forEach(findings::add);
-        RecoveryPlan.Builder next = plan.toBuilder().clearTransactions().addAllTransactions(findings.transactions());
-        if (plan.getStage() == Stage.SEARCHING) {
-            next.getTransactionsBuilderList().forEach(transaction -> transaction.setDecided(true));
-            return next.setStage(Stage.SETTLING);
+        if (concluded == null) {
+            concluded = conclude(plan);
         }
-        boolean settled = findings.transactions().stream().allMatch(StrandedTransaction::getDecided);
-        return next.setStage(settled ? Stage.DONE : Stage.SEARCHING);
+        return unlisted.isEmpty() ? concluded.setListings(layout.listings().size()) : null;
+    }
+
+    /** A list that the plan has no room for is left in {@link #unlisted}. */
+    private RecoveryPlan.Builder conclude(RecoveryPlan plan) {
+        // An earlier leader may have begun to list what this step found.
+        StrandedList recorded = StrandedList.of(
+                plan.toBuilder().setListings(layout.listings().size()).build(), layout.listings());
+        recorded.all().forEach(findings::add);
+        boolean searched = plan.getStage() == Stage.SEARCHING;
+        List<StrandedTransaction> all = findings.transactions().stream()
+                .map(each -> searched ? each.toBuilder().setDecided(true).build() : each)
+                .toList();
+        boolean settled = all.stream().allMatch(StrandedTransaction::getDecided);
+        RecoveryPlan.Builder next =
+                plan.toBuilder().setStage(searched ? Stage.SETTLING : settled ? Stage.DONE : Stage.SEARCHING);
+        if (layout.featureLevel() < Findings.PAGES_LEVEL) {
+            return next.clearTransactions().addAllTransactions(Findings.unpaged(all));
+        }
+        long bytes = Stream.concat(
+                        all.stream(),
+                        plan.getEarlierList().stream().flatMap(earlier -> earlier.getTransactionsList().stream()))
+                .mapToLong(StrandedTransaction::getSerializedSize)
+                .sum();
+        if (bytes <= context.settings.get(Setting.BATCH_BYTES)) {
+            return next.clearTransactions().addAllTransactions(all);
+        }
+        unlisted = all.stream().map(recorded::add).filter(Objects::nonNull).toList();
+        return next;
     }
 
     private boolean isGauged(RecoveryPlan plan) {

@@ -169,6 +169,7 @@ public final class Rebuilder {
         }
         List<Integer> down = RecoveryPlans.givenUp(plan);
         table.getPlacementsBuilderList().forEach(placement -> placement.setVersion(first));
+        table.getListingsBuilderList().forEach(listing -> listing.setVersion(first));
         table.getMembersBuilderList().stream()
                 .filter(member -> down.contains(member.getId()))
                 .forEach(member -> member.setState(Member.State.REMOVED).setLost(true));

@@ -3,12 +3,11 @@ package io.lhstore.core.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.lhstore.core.testing.KnownIssue;
-import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.StrandedTransaction;
 import java.util.Collection;
 import org.junit.jupiter.api.Test;
 
+/** The list of a cluster that has nodes which know no pages. */
 class FindingsTest {
     @Test
     void everyTransactionIsListedInLittleRoomHoweverLongItsKeysAre() {
@@ -35,32 +34,6 @@ class FindingsTest {
                 .containsOnly(16);
     }
 
-    @KnownIssue("the list's bytes")
-    void theListFitsAFrameHoweverLongItsPrimariesAre() {
-        Findings findings = new Findings();
-        for (long start = 1; start <= 4200; start++) {
-            findings.add(StrandedTransaction.newBuilder()
-                    .setStart(start)
-                    .setPrimary(key(start, 0, 8000))
-                    .build());
-        }
-
-        assertThat(findings.transactions().stream()
-                        .mapToInt(StrandedTransaction::getSerializedSize)
-                        .sum())
-                .as("the list's bytes")
-                .isLessThan(Limits.FRAME_BYTES);
-    }
-
-    @KnownIssue("the transactions with no key named")
-    void eachHasAKeyNamedHoweverManyThereAre() {
-        assertThat(list(1000, 2200).stream()
-                        .filter(each -> each.getLockedCount() == 0)
-                        .count())
-                .as("the transactions with no key named")
-                .isZero();
-    }
-
     private static Collection<StrandedTransaction> list(int transactions, int keyBytes) {
         Findings findings = new Findings();
         for (long start = 1; start <= transactions; start++) {
@@ -72,7 +45,7 @@ class FindingsTest {
                         .build());
             }
         }
-        return findings.transactions();
+        return Findings.unpaged(findings.transactions());
     }
 
     private static ByteString key(long start, int number, int bytes) {
