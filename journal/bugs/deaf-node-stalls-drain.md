@@ -20,7 +20,7 @@ This does not find a narrow link between only two nodes, or a control group's le
 
 ## Test
 
-`LinkFaultsTest.aNodeThatReceivesNoLargeFrameIsReplacedUntilItDoes`. Without the fix, the node was not replaced.
+`LinkFaultsTest.aNodeThatReceivesNoLargeFrameIsReplacedUntilItDoes`. Without the fix, the node was not replaced. `soIsOneThatLeadsTheControlGroup` is expected to fail.
 
 ## Cost
 

@@ -16,12 +16,13 @@ Opening a snapshot reported it, however old it was, and each report holds the fe
 
 The oracle's answers carry the fence. Both clients leave snapshots below it out of their reports, and `snapshotAt` learns the fence before it reports.
 `lhstore changes` also checks that its cursor is of this history before it opens the snapshot, since a cursor from before a recovery may be above the fence.
+It does the same for a cursor from before a restore.
 Dropping such reports on the nodes lost: a client reports only its oldest snapshot, so that would drop the sound ones behind it.
 
 ## Test
 
 `OpenSnapshotsTest.aSnapshotThatIsTooOldHoldsNothingBack`, where the safe point stood still without the fix, and `aSnapshotThatIsTooOldHidesNoSoundOne`.
-`RefusedFollowerTest` has the other history, and timed out without the fix. In Python, `test_a_snapshot_below_the_fence_is_never_reported`.
+`RefusedFollowerTest` has the other history and the restore, and both timed out without the fix. In Python, `test_a_snapshot_below_the_fence_is_never_reported`.
 
 ## Cost
 

@@ -8,8 +8,10 @@ import io.lhstore.client.Cursor;
 import io.lhstore.client.Key;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
+import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.Store;
 import io.lhstore.client.UnavailableException;
+import io.lhstore.protocol.Restorations;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.concurrent.Callable;
@@ -129,6 +131,11 @@ final class ChangesCommand implements Callable<Integer> {
             from.requireHistoryOf(now);
             if (from.bare() && since <= now.timestamp()) {
                 now.changes(since, Scan.all()).close();
+            }
+            long restored = Restorations.horizon(store.admin().table().getJobsList());
+            if (since != 0 && since < restored) {
+                throw new SnapshotTooOldException(
+                        "timestamp " + since + " is too old: the cluster was restored at " + restored);
             }
         }
     }

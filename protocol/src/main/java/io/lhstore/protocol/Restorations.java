@@ -1,6 +1,8 @@
 package io.lhstore.protocol;
 
 import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.ClusterJobOrBuilder;
+import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.RestorePlanOrBuilder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,16 @@ public final class Restorations {
     /** Whether it is of a whole cluster, and not of ranges that a recovery found no survivor for. */
     public static boolean isWhole(RestorePlanOrBuilder plan) {
         return plan.getRangesCount() == 0;
+    }
+
+    /** The timestamp of the last whole restore, below which no bucket answers, or 0. */
+    public static long horizon(List<? extends ClusterJobOrBuilder> jobs) {
+        return jobs.stream()
+                .map(ClusterJobOrBuilder::getRestore)
+                .filter(plan -> plan.getPhase() == RestorePlan.Phase.OPENING && isWhole(plan))
+                .mapToLong(RestorePlan::getTimestamp)
+                .max()
+                .orElse(0);
     }
 
     public static List<Range> ranges(RestorePlanOrBuilder plan) {

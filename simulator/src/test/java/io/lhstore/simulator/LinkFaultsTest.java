@@ -5,6 +5,7 @@ import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.Frame;
@@ -185,14 +186,7 @@ class LinkFaultsTest extends Script {
         controlNodes = 3;
         start(4, 1);
         Host deaf = followers(0).getFirst();
-        Wires.Tap narrow = (from, to, frame) -> to.equals(deaf.port()) && frame.getSerializedSize() > 1500
-                ? frame.toBuilder()
-                        .clearRaft()
-                        .clearPeer()
-                        .clearRequests()
-                        .clearResponses()
-                        .build()
-                : frame;
+        Wires.Tap narrow = narrowTo(deaf);
         cluster.wires.tap(narrow);
         put("a/", ".".repeat(5000));
         seconds(60);
@@ -202,6 +196,35 @@ class LinkFaultsTest extends Script {
         assertThat(holders).hasSize(3).doesNotContain(id(deaf));
         seconds(3);
         assertThat(cluster.member(deaf).orElseThrow().getState()).isEqualTo(Member.State.UP);
+    }
+
+    @KnownIssue("the bucket's replicas")
+    void soIsOneThatLeadsTheControlGroup() {
+        start(5, 8);
+        Host deaf = leader(Groups.CONTROL);
+        int bucket = IntStream.range(0, 8)
+                .filter(number -> followers(number).contains(deaf))
+                .findFirst()
+                .orElseThrow();
+        Wires.Tap narrow = narrowTo(deaf);
+        cluster.wires.tap(narrow);
+        put(keyIn(bucket, 8, "a"), ".".repeat(5000));
+        seconds(60);
+        List<Integer> holders = cluster.layout.replicas(bucket);
+        cluster.wires.untap(narrow);
+
+        assertThat(holders).as("the bucket's replicas").hasSize(3).doesNotContain(id(deaf));
+    }
+
+    private static Wires.Tap narrowTo(Host deaf) {
+        return (from, to, frame) -> to.equals(deaf.port()) && frame.getSerializedSize() > 1500
+                ? frame.toBuilder()
+                        .clearRaft()
+                        .clearPeer()
+                        .clearRequests()
+                        .clearResponses()
+                        .build()
+                : frame;
     }
 
     @ParameterizedTest

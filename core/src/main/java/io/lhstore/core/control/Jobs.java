@@ -11,7 +11,6 @@ import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.JobProgress;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Report;
-import io.lhstore.protocol.wire.RestorePlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -58,7 +57,7 @@ final class Jobs {
         List<ClusterJob.Builder> ended = jobs.stream()
                 .filter(job -> job.getPlanCase() == wanted.getPlanCase() && job.getState() != State.RUNNING)
                 // It names the backup that may refill the cluster, and is where history begins.
-                .filter(job -> !(isOpenedWhole(job) && job.getRestore().getTimestamp() == horizon()))
+                .filter(job -> horizon() == 0 || Restorations.horizon(List.of(job)) != horizon())
                 .toList();
         jobs.add(wanted.setId(id).setRound(id).setState(State.RUNNING));
         for (ClusterJob.Builder old : ended.subList(0, Math.max(0, ended.size() - ENDED_KEPT))) {
@@ -76,15 +75,7 @@ final class Jobs {
 
     /** The timestamp of the last whole restore, below which no bucket answers, or 0. */
     long horizon() {
-        return jobs.stream()
-                .filter(Jobs::isOpenedWhole)
-                .mapToLong(job -> job.getRestore().getTimestamp())
-                .max()
-                .orElse(0);
-    }
-
-    private static boolean isOpenedWhole(ClusterJob.Builder job) {
-        return job.getRestore().getPhase() == RestorePlan.Phase.OPENING && Restorations.isWhole(job.getRestore());
+        return Restorations.horizon(jobs);
     }
 
     void hear(Report report) {
