@@ -43,6 +43,8 @@ the [manual](../README.md#manual) describes the product.
 - [Who a node is, and whom it may join](identity.md)
 - [The feature level](feature-level.md)
 - [Full and stuck disks](bad-disks.md)
+- [Who may use the reserve](reserve.md)
+- [One link that fails](one-link.md)
 
 ## Recovery, backup and restore
 
