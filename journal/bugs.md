@@ -220,7 +220,7 @@ A round from before the control group was rebuilt now starts over where it would
 
 A seed is exact for one version of the code, so these may pass today with their cause still there.
 The causes of 250816, 262245, 278827, 317898 and 342253 have since been shown on real processes, and have files in [bugs/](bugs/).
-On e2ab588 three more fail, and are not traced: 5374 (a recovery stands still), 8160 (a node has not joined) and 59964 (the follower of changes gets no answer).
+Three more failed on e2ab588, and are traced: [5374](bugs/recovery-from-a-torn-table.md), [8160](bugs/two-generations-get-one-number.md) and [59964](bugs/idle-client-outlives-its-nodes.md).
 
 | seed | what its trace shows | a wrong answer? |
 |---|---|---|

@@ -8,6 +8,7 @@ import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.HoldOrder;
 import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.world.Disk;
@@ -15,11 +16,13 @@ import io.lhstore.simulator.world.Hardware;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs around nodes that are down, come back with old disks, or are given up. */
+/** Nodes that are down, come back with old disks, or are given up. */
 class LostNodesIssuesTest extends Script {
     private static final String KEY = "k/";
+    private static final String UNANSWERED = "starts that nobody answered";
 
     @KnownIssue("a majority serves")
     void aBucketServesAfterARestartWhileAnotherReplicaIsDown() {
@@ -65,7 +68,7 @@ class LostNodesIssuesTest extends Script {
                 .isEqualTo("acknowledged");
     }
 
-    @KnownIssue("the bucket's replicas")
+    @Test
     void aRebuiltBucketGetsASecondCopyIfOnlyOneNodeIsFree() {
         controlNodes = 3;
         start(3, 1);
@@ -93,7 +96,7 @@ class LostNodesIssuesTest extends Script {
         assertThat(send(holdOrder("h", timestamp())).getHoldsList()).hasSize(1);
     }
 
-    @KnownIssue("it has joined or ended")
+    @Test
     void aNewNodeDoesNotWaitForEverOnAddressesThatWereGivenUp() {
         controlNodes = 3;
         start(3, 1);
@@ -106,9 +109,58 @@ class LostNodesIssuesTest extends Script {
         added.start();
         seconds(600);
 
-        assertThat(!added.isUp() || added.inspect().getTableVersion() > 0)
-                .as("it has joined or ended")
-                .isTrue();
+        assertThat(world.counts()).as("it has ended, and said why").containsKey(UNANSWERED);
+    }
+
+    @Test
+    void aNewNodeWaitsForAnotherThatWaitsForInit() {
+        start(3, 1);
+        Member.Builder self = leader(0).self().toBuilder();
+        List<String> join = List.of("n98:7400");
+        List<Host> waiting = Stream.of("n98:7400", "n99:7400")
+                .map(address -> self.setAddress(address).build())
+                .map(member -> new Host(world, cluster.wires, member, () -> join, settings, Hardware.STEADY))
+                .toList();
+        waiting.forEach(Host::start);
+        seconds(400);
+
+        assertThat(world.counts()).doesNotContainKey(UNANSWERED);
+        assertThat(waiting).allMatch(Host::isUp);
+    }
+
+    @Test
+    void aRebuiltBucketsSecondCopyGoesElsewhereIfItsNodeIsLost() {
+        controlNodes = 3;
+        start(3, 1);
+        put(KEY, "value");
+        giveUp(followers(0));
+        Hold<PeerMessage> copies = hold(PeerMessage.class, PeerMessage::hasSnapshotPart);
+        Host first = cluster.add(Member.Role.ANY);
+        eventually("it is to move", () -> cluster.layout.placement(0).getTargetCount() == 2);
+        first.destroy();
+        copies.stopCatching();
+        Host second = cluster.add(Member.Role.ANY);
+        seconds(120);
+        List<Integer> holders = List.copyOf(cluster.layout.replicas(0));
+        cluster.add(Member.Role.ANY);
+
+        assertThat(holders).hasSize(2).contains(id(second));
+    }
+
+    @Test
+    void aBucketWithTwoCopiesServesAfterEitherRestarts() {
+        controlNodes = 3;
+        start(3, 1);
+        put(KEY, "value");
+        giveUp(followers(0));
+        cluster.add(Member.Role.ANY);
+        eventually("it has two copies", () -> cluster.layout.replicas(0).size() == 2);
+        for (int node : List.copyOf(cluster.layout.replicas(0))) {
+            cluster.host(node).crash();
+            cluster.host(node).start();
+            assertThat(get(KEY)).isEqualTo("value");
+        }
+        cluster.add(Member.Role.ANY);
     }
 
     private void giveUp(List<Host> lost) {

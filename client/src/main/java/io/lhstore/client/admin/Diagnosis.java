@@ -6,6 +6,7 @@ import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.RecoveryPlans;
 import io.lhstore.protocol.SweepPlans;
+import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Placement;
@@ -93,7 +94,7 @@ final class Diagnosis {
             problems.add(
                     0,
                     RecoveryPlans.describe(layout.recovery())
-                            + ". It goes on by itself, as long as the groups that it does not rebuild have leaders.");
+                            + ". It goes on by itself, as long as the groups that do not wait for it have leaders.");
         }
         outages.forEach((trouble, groups) -> problems.add(name(groups) + ": " + trouble));
         nodes.forEach(node -> describe(node, problems));
@@ -309,9 +310,17 @@ final class Diagnosis {
         return info != null && info.getEmptiedList().contains(group);
     }
 
+    /** A recovery rebuilds a group once, on one node, and from the copy that its plan names. */
+    private boolean isToBeRebuilt(LostGroup lost) {
+        return Losses.isStillAhead(layout.recovery(), lost)
+                && survey.info(lost.getHost()) != null
+                && !(lost.getSurvivor() != 0 && isEmptied(lost.getGroup(), lost.getSurvivor()));
+    }
+
     private String whyNoLeader(int group, List<Integer> voters, List<Integer> down, List<Integer> unproven) {
-        if (RecoveryPlans.isRunning(layout.recovery())
-                && RecoveryPlans.find(layout.recovery(), group).isPresent()) {
+        if (RecoveryPlans.find(layout.recovery(), group)
+                .filter(this::isToBeRebuilt)
+                .isPresent()) {
             majorityLost = true;
             return "waiting for the recovery.";
         }

@@ -7,6 +7,7 @@ import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.Lineages;
 import io.lhstore.protocol.RecoveryPlans;
+import io.lhstore.protocol.TornTables;
 import io.lhstore.protocol.wire.Lineage;
 import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.Member;
@@ -84,8 +85,10 @@ final class Losses {
                         .add(new Copy(info.getMember().getId(), replica));
             }
         }
+        // A generation whose table went with its only host may still be known to a client.
+        generation = Math.max(generation, lineage.getGenerationsCount());
         NavigableMap<Integer, Placement> groups = new TreeMap<>();
-        Survey.placements(layout).forEach(placement -> groups.put(placement.getGroup(), placement));
+        TornTables.mend(Survey.placements(layout)).forEach(placement -> groups.put(placement.getGroup(), placement));
         while (!groups.isEmpty()) {
             examine(groups.pollFirstEntry().getValue(), groups);
         }
@@ -118,7 +121,7 @@ final class Losses {
                                 .isPresent());
     }
 
-    private static boolean isStillAhead(RecoveryPlan plan, LostGroup planned) {
+    static boolean isStillAhead(RecoveryPlan plan, LostGroup planned) {
         Stage last = Groups.isBucket(planned.getGroup()) ? Stage.REBUILDING : Stage.TIMING;
         return planned.getGroup() != Groups.CONTROL && plan.getStageValue() <= last.getNumber();
     }
@@ -130,7 +133,10 @@ final class Losses {
                 && planned.getLevel() >= now.getLevel()
                 && nodes.containsKey(planned.getHost())
                 && Generations.of(planned.getIndex()) == Generations.of(now.getIndex())
-                && (survivor == null || survivor.replica.getLastIndex() >= planned.getIndex());
+                && (survivor == null
+                        // Its host takes later voters for a sign of life, and would wait for ever.
+                        ? now.getIndex() <= planned.getIndex()
+                        : survivor.replica.getLastIndex() >= planned.getIndex());
     }
 
     /** It takes over the groups of an unfinished one, so that the report is whole. */
@@ -198,8 +204,9 @@ final class Losses {
         }
         Comparator<NodeInfo> preference = group == Groups.CONTROL
                 ? Comparator.comparing(info -> info.getMember().getRole() == Member.Role.ANY)
-                : Comparator.comparing((NodeInfo info) ->
-                                !emptied.contains(info.getMember().getId()))
+                : Comparator.comparing(this::isLeaving)
+                        .thenComparing(
+                                info -> !emptied.contains(info.getMember().getId()))
                         .thenComparingLong(NodeInfo::getBytes);
         return nodes.values().stream()
                 .filter(info -> info.getMember().getRole() == Member.Role.ANY
@@ -210,6 +217,11 @@ final class Losses {
                     obstacles.add("no node that answers can hold " + Groups.name(group) + ": add one first");
                     return 0;
                 });
+    }
+
+    private boolean isLeaving(NodeInfo info) {
+        Member member = layout.member(info.getMember().getId());
+        return member != null && (member.getLeaving() || member.getState() == Member.State.DRAINING);
     }
 
     /** It may rebuild the group at any moment, so no other node must be told to. */
@@ -249,14 +261,7 @@ final class Losses {
                 : placement.getReplicasList();
         int level = Math.max(placement.getLevel(), best == null ? 0 : best.replica.getLevel());
         for (int split = placement.getLevel(); split < level; split++) {
-            later.putIfAbsent(
-                    Lh.child(group, split),
-                    Placement.newBuilder()
-                            .setGroup(Lh.child(group, split))
-                            .setLevel(split + 1)
-                            .setConfigIndex(Generations.origin(placement.getConfigIndex()))
-                            .addAllReplicas(voters)
-                            .build());
+            later.putIfAbsent(Lh.child(group, split), TornTables.child(placement, split, voters));
         }
         List<Integer> down =
                 voters.stream().filter(id -> !nodes.containsKey(id)).toList();

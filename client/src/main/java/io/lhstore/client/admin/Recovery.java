@@ -21,9 +21,11 @@ import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -189,7 +191,10 @@ public final class Recovery {
 
     /** The recovery that is under way, or else the last one. */
     public Optional<Plan> last() {
-        View view = link.look(Cluster.BRIEF);
+        return last(link.look(Cluster.BRIEF));
+    }
+
+    private Optional<Plan> last(View view) {
         return view.layout().recovery().hasLineage() ? Optional.of(recorded(view)) : Optional.empty();
     }
 
@@ -290,12 +295,23 @@ public final class Recovery {
      */
     public Plan await(Plan plan, Consumer<Plan> progress) {
         Plan seen = plan;
+        Set<Integer> leaderless = new HashSet<>();
         for (int poll = 0; !seen.isDone(); poll++) {
-            if (poll >= POLLS && seen.recorded.getStage() != RecoveryPlan.Stage.SEARCHING) {
+            if (poll >= POLLS) {
                 throw new UnavailableException(seen + ", and stands still: see `lhstore status`, and run this again");
             }
             link.pause(POLL_MILLIS);
-            Plan now = last().orElse(seen);
+            View view = link.look(Cluster.BRIEF);
+            Plan now = last(view).orElse(seen);
+            if (seen.recorded.getStage() == RecoveryPlan.Stage.SEARCHING) {
+                // The search takes as long as the data needs. It stands still only while one group stays without a
+                // leader.
+                leaderless.retainAll(leaderless(view));
+                if (leaderless.isEmpty()) {
+                    leaderless.addAll(leaderless(view));
+                    poll = 0;
+                }
+            }
             boolean later = now.id() == seen.id()
                     ? now.recorded.getStep() > seen.recorded.getStep()
                     : Lineages.includes(now.recorded.getLineage(), seen.id());
@@ -311,5 +327,12 @@ public final class Recovery {
             }
         }
         return seen;
+    }
+
+    private static Set<Integer> leaderless(View view) {
+        Set<Integer> groups = new HashSet<>();
+        Survey.placements(view.layout()).forEach(placement -> groups.add(placement.getGroup()));
+        view.nodes().forEach(node -> node.getLeadsList().forEach(groups::remove));
+        return groups;
     }
 }

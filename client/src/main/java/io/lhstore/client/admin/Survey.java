@@ -22,7 +22,7 @@ record Survey(Layout layout, Request.Inspect asked, Cluster.Answers answers) {
 
     /** The oracle, the control group and the buckets, also those beyond the image. */
     static List<Placement> placements(Layout layout) {
-        return IntStream.range(Groups.ORACLE, 2 * Integer.highestOneBit(layout.buckets()))
+        return IntStream.range(Groups.ORACLE, layout.bucketLimit())
                 .mapToObj(layout::placement)
                 .filter(Objects::nonNull)
                 .toList();

@@ -18,6 +18,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Five nodes that all host the oracle and the control group; nodes 3, 4 and 5 hold the one bucket. */
 class DiagnosisTest {
@@ -271,6 +273,20 @@ class DiagnosisTest {
         nodes.get(3).clearLeads();
         assertThat(String.join("\n", status().problems()))
                 .contains("recovery abc is rebuilding the lost buckets", "bucket 0: waiting for the recovery");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REBUILDING", "SEARCHING"})
+    void aBucketWhoseSurvivorIsLostTooDoesNotWaitForTheRecovery(RecoveryPlan.Stage stage) {
+        RecoveryPlan.Builder plan = RecoveryPlan.newBuilder()
+                .setLineage(Lineages.extend(Lineages.founding(7), 0xabc, List.of(), 5))
+                .setStage(stage);
+        plan.addGroupsBuilder().setHost(5).setSurvivor(5);
+        layout.apply(layout.since(1).toBuilder().setVersion(2).setRecovery(plan).build());
+        nodes.get(3).clearLeads();
+        List.of(3, 4, 5).forEach(id -> nodes.get(id).addEmptied(0));
+        assertThat(String.join("\n", status().problems()))
+                .contains("bucket 0: a majority is lost", "node 5 came back empty", "`lhstore recover`");
     }
 
     @Test

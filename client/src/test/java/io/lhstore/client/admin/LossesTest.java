@@ -2,12 +2,18 @@ package io.lhstore.client.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.protocol.Generations;
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.Lineages;
 import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.LostGroup;
+import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
+import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.Table;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +36,84 @@ class LossesTest {
                     .map(LostGroup::getSurvivor)
                     .containsExactly(3);
         }
+    }
+
+    @Test
+    void aParentWhoseChildIsListedIsRebuiltWithoutTheChildsRows() {
+        Table.Builder table = table();
+        place(table, 0, 0);
+        place(table, 1, 1);
+        assertThat(buckets(losses(table, blank(4)))).containsExactly("0 at 1", "1 at 1");
+    }
+
+    @Test
+    void aChildThatOnlyItsParentsLevelShowsIsRebuilt() {
+        Table.Builder table = table();
+        place(table, 0, 2);
+        place(table, 3, 2);
+        assertThat(buckets(losses(table, blank(4)))).containsExactly("0 at 2", "1 at 2", "2 at 2", "3 at 2");
+    }
+
+    @Test
+    void aGenerationWhoseTableWasLostKeepsItsNumber() {
+        Table.Builder table = table();
+        place(table, 0, 0);
+        NodeInfo.Builder told = blank(4).setLineage(Lineages.extend(Lineages.founding(7), 8, List.of(1), 5));
+        assertThat(losses(table, told, blank(5)).plan(9).getFirstIndex()).isEqualTo(Generations.first(2));
+    }
+
+    @Test
+    void aPlanIsMadeAgainIfTheTableShowsLaterVotersOfABucketWithNoSurvivor() {
+        Table.Builder table = table();
+        place(table, 0, 0).setConfigIndex(291);
+        table.setRecovery(losses(table, blank(4), blank(5)).plan(9));
+        assertThat(losses(table, blank(4), blank(5)).arePlanned()).isTrue();
+
+        table.getPlacementsBuilder(2).setConfigIndex(297);
+        assertThat(losses(table, blank(4), blank(5)).arePlanned()).isFalse();
+    }
+
+    @Test
+    void aDrainingNodeIsTheLastChoiceOfHost() {
+        Table.Builder table = table();
+        place(table, 0, 0);
+        table.getMembersBuilder(3).setState(Member.State.DRAINING);
+        assertThat(losses(table, blank(4), blank(5).setBytes(1000)).all())
+                .map(LostGroup::getHost)
+                .containsExactly(5);
+    }
+
+    /** Nodes 1 to 3 are lost, and held every bucket. */
+    private static Table.Builder table() {
+        Table.Builder table = Table.newBuilder().setVersion(1).setBuckets(1).setFeatureLevel(4);
+        table.getParametersBuilder().setCluster(7).setReplicas(3);
+        for (int node = 1; node <= 5; node++) {
+            table.addMembersBuilder().setId(node).setAddress("n" + node);
+        }
+        table.addPlacementsBuilder().setGroup(Groups.ORACLE).addReplicas(4);
+        table.addPlacementsBuilder().setGroup(Groups.CONTROL).addReplicas(4);
+        return table;
+    }
+
+    private static Placement.Builder place(Table.Builder table, int bucket, int level) {
+        return table.addPlacementsBuilder().setGroup(bucket).setLevel(level).addAllReplicas(List.of(1, 2, 3));
+    }
+
+    private static NodeInfo.Builder blank(int node) {
+        NodeInfo.Builder info = NodeInfo.newBuilder().setTableVersion(1);
+        info.getMemberBuilder().setId(node).setFeatureLevel(4);
+        return node == 4 ? info.addLeads(Groups.ORACLE).addLeads(Groups.CONTROL) : info;
+    }
+
+    private static Losses losses(Table.Builder table, NodeInfo.Builder... nodes) {
+        Layout layout = new Layout();
+        layout.apply(table.build());
+        List<NodeInfo> infos = Stream.of(nodes).map(NodeInfo.Builder::build).toList();
+        return new Losses(new Recovery.View(layout, infos), List.of(1, 2, 3));
+    }
+
+    private static Stream<String> buckets(Losses losses) {
+        return losses.all().stream().map(loss -> loss.getGroup() + " at " + loss.getLevel());
     }
 
     private static NodeInfo holder(int node) {

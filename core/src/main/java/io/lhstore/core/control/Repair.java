@@ -69,8 +69,9 @@ final class Repair {
                 .limit(replicas)
                 .toList();
         List<NodeLoad> target = placer.complete(kept, host -> true);
-        if (target.size() == replicas
-                && target.subList(kept.size(), replicas).stream().allMatch(placer::canReceive)) {
+        // With too few nodes for a full set, one more copy is still better than none.
+        if ((target.size() == replicas || target.size() > holders.size())
+                && target.subList(kept.size(), target.size()).stream().allMatch(placer::canReceive)) {
             placer.move(placement, target);
         }
     }
@@ -109,7 +110,7 @@ final class Repair {
             // A host that was only waiting for a lost one gets another try.
             next = placer.complete(next, host -> true);
         }
-        if (next.size() < replicas) {
+        if (next.size() < Math.min(replicas, target.size())) {
             next = new ArrayList<>(target);
         }
         if (!next.containsAll(target)) {

@@ -156,6 +156,9 @@ final class Membership {
             receivePledge(message);
         } else if (message.hasJoin() && isMember()) {
             answerJoin(message.getJoin(), message.getTablePage(), admit);
+        } else if (message.hasJoin() && frame.getCluster() == 0 && Seeds.isGreeting(message.getJoin())) {
+            // Shows a node that waits for `init` that its --join is not dead.
+            context.outbox.send(message.getJoin().getAddress(), PeerMessage.getDefaultInstance());
         } else if (message.hasJoin() && frame.getCluster() != 0 && !Seeds.isGreeting(message.getJoin())) {
             onInvitation(frame.hasLineage() ? frame.getLineage().getCluster() : frame.getCluster(), message.getJoin());
         }
@@ -180,6 +183,9 @@ final class Membership {
     /** Any frame that reaches a node in no cluster. */
     void notice(Frame frame) {
         pledging.notice(frame);
+        if (frame.getPeerCount() > 0) {
+            seeds.heardAnybody();
+        }
     }
 
     /** Why {@code init} can't have a node that is in no cluster, for people. Empty if it can. */

@@ -19,11 +19,15 @@ final class Seeds {
 
     private static final int ASKED_AT_ONCE = 8;
 
+    /** How long a node in no cluster goes on asking addresses at which nobody is. */
+    private static final int GIVE_UP_MINUTES = 5;
+
     private final List<String> addresses;
     private final PeerContext context;
     private final Map<Long, Long> heardAtByCluster = new TreeMap<>();
     private final Set<Integer> foreignNodes = new HashSet<>();
     private int next;
+    private long signOfLifeAt;
 
     Seeds(List<String> given, String self, PeerContext context) {
         addresses = given.stream().filter(seed -> !seed.equals(self)).distinct().toList();
@@ -40,8 +44,21 @@ final class Seeds {
         }
     }
 
-    /** Asks which cluster they are in, with no effect on it. */
+    /** Some other node has spoken, in a cluster or not. */
+    void heardAnybody() {
+        signOfLifeAt = context.now();
+    }
+
+    /**
+     * Asks which cluster they are in, with no effect on it.
+     *
+     * @throws RestartException if all have long been silent. They may only be down, so a later start may do better
+     */
     void survey(Member self) {
+        if (!addresses.isEmpty() && context.now() - signOfLifeAt > GIVE_UP_MINUTES * 60_000L) {
+            throw new RestartException("no node at " + String.join(",", addresses) + " has answered for "
+                    + GIVE_UP_MINUTES + " minutes: start one of them, or give --join a member that is running");
+        }
         heardAtByCluster.values().removeIf(heardAt -> context.now() - heardAt > PATIENCE_MILLIS);
         for (int i = 0; i < Math.min(ASKED_AT_ONCE, addresses.size()); i++) {
             next = (next + 1) % addresses.size();

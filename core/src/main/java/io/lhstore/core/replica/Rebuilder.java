@@ -8,6 +8,7 @@ import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RecoveryPlans;
 import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.TornTables;
 import io.lhstore.protocol.wire.BucketState;
 import io.lhstore.protocol.wire.Ceiling;
 import io.lhstore.protocol.wire.LostGroup;
@@ -168,7 +169,9 @@ public final class Rebuilder {
             table.getObserversBuilder().setVersion(first);
         }
         List<Integer> down = RecoveryPlans.givenUp(plan);
-        table.getPlacementsBuilderList().forEach(placement -> placement.setVersion(first));
+        List<Placement> whole = TornTables.mend(table.getPlacementsList());
+        table.clearPlacements();
+        whole.forEach(placement -> table.addPlacements(placement.toBuilder().setVersion(first)));
         table.getListingsBuilderList().forEach(listing -> listing.setVersion(first));
         table.getMembersBuilderList().stream()
                 .filter(member -> down.contains(member.getId()))

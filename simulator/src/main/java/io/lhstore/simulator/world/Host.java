@@ -287,7 +287,8 @@ public final class Host implements Wires.Endpoint {
         try {
             input.run();
         } catch (RestartException e) {
-            world.note(name(), "starts with too low a number");
+            boolean alone = String.valueOf(e.getMessage()).contains("--join");
+            world.note(name(), alone ? "starts that nobody answered" : "starts with too low a number");
             stopAndRestart();
         } catch (MisconfiguredException e) {
             if (twinned && String.valueOf(e.getMessage()).contains("another process is running")) {
