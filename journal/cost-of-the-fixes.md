@@ -17,3 +17,13 @@ bin/lhstore bench crawl --pages 100000 --rate 500 --seconds 8
 
 The ranges of the first two rows overlap, and those of the last do not. The likely cause is the [second sync](log-end.md) of each batch, but the fixes were not timed one by one.
 On a disk with slower syncs it will cost more. Observers with a large backlog, backups and orders were not timed.
+
+The same again at e7eace0, with the fixes for hangs. The host was crowded during the third pair, so these show no more than that nothing collapsed.
+
+| | 0.3.0 | with the fixes | medians |
+|---|---|---|---|
+| commits a second, 256 at once | 22,433; 26,824; 17,321 | 22,462; 22,926; 17,930 | 1.00 |
+| p99 there, in ms | 22.9; 17.8; 33.3 | 22.3; 20.0; 25.7 | 0.97 |
+| p50 at 500 a second, in ms | 3.22; 3.20; 9.41 | 3.76; 4.22; 4.86 | 1.31 |
+
+The best run of 0.3.0 is 17% above the best with the fixes. The platform threads of observers' runs, and the Python client, were not timed.
