@@ -50,7 +50,7 @@ A round is now about 14 hops and two fsyncs, and 23% more commits fit in the 3 s
 made that one late too. Sixteen workers whose function took 150 ms committed **once** in 6 s, and all then timed out;
 back-off did 6.3 a second. Now a turn lasts 1 s and an expired ticket is still let in: 6.3 a second, two runs a commit.
 The price is that a dead holder stalls its row for 1 s, which is less than a dead lock does. A function that takes over
-1 s can still lose to faster ones until its timeout.
+1 s [gets a longer turn](bugs/slow-function-starves.md) when it comes back.
 
 **"One turn is enough."** Rejected on paper: a transaction with two hot keys would be refused at whichever one it did
 not hold, for ever. It takes all its turns in key order (16 at most), which also rules out deadlock.

@@ -5,7 +5,6 @@ import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.client.engine.Options;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.world.Latency;
@@ -164,7 +163,7 @@ class HotRowsTest extends Script {
                         : CompletableFuture.completedFuture(null));
     }
 
-    @KnownIssue("the slow function's longest wait")
+    @Test
     void aFunctionThatOutlastsItsTurnDoesNotStarveAmongFastOnes() {
         start(3, 2);
         end = world.now() + 12 * SECOND;
@@ -173,6 +172,33 @@ class HotRowsTest extends Script {
         finish();
 
         assertThat(slow.getMax()).as("the slow function's longest wait").isLessThan(10 * SECOND);
+    }
+
+    @Test
+    void severalSlowFunctionsOnTwoKeysDoNotStarveEither() {
+        start(3, 2);
+        end = world.now() + 25 * SECOND;
+        increment(1, Options.DEFAULT, 20 * MILLI, A);
+        increment(1, Options.DEFAULT, 20 * MILLI, B);
+        LongSummaryStatistics slow = increment(2, Options.DEFAULT, 3 * SECOND, A, B);
+        finish();
+
+        assertThat(slow.getMax()).isLessThan(20 * SECOND);
+    }
+
+    @Test
+    void aSlowHolderThatDiesHoldsTheKeyForItsLastAttemptsTimeAndOneTurn() {
+        start(3, 1);
+        long ticket = timestamp();
+        send(turn(A, ticket, false));
+        world.run(3 * SECOND);
+        send(turn(A, ticket, false));
+        long died = world.now();
+
+        while (await(ask(leader(0), turn(A, ticket + 1, false))).getCode() != Response.Code.OK) {
+            assertThat(world.now() - died).isLessThan(5 * SECOND);
+        }
+        assertThat(world.now() - died).isBetween(4 * SECOND, 4500 * MILLI);
     }
 
     private void finish() {

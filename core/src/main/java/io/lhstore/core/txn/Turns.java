@@ -25,6 +25,7 @@ final class Turns {
         private final NavigableMap<Long, Waiter> waiting = new TreeMap<>();
         private long holder;
         private long grantedAt;
+        private long expiresAt;
         /** A random number that names the last grant. */
         private long grant;
 
@@ -37,6 +38,7 @@ final class Turns {
     private final Consumer<Cell> onIdle;
     private final long turnMillis;
     private final List<Cell> contended = new ArrayList<>();
+    private final Overruns overruns = new Overruns();
 
     Turns(Context context, Consumer<Cell> onWanted, Consumer<Cell> onIdle) {
         this.onWanted = onWanted;
@@ -66,6 +68,7 @@ final class Turns {
             if (cell.lock != null || isContended(cell)) {
                 context.hotRows.conflicts().count(cell.key);
             }
+            overruns.asked(ticket, context.now());
             queue.waiting.put(ticket, new Waiter(call, queue.grant));
             onWanted.accept(cell);
         }
@@ -115,13 +118,15 @@ final class Turns {
 
     void tick() {
         contended.removeIf(this::expire);
+        overruns.forgetOld(context.now());
     }
 
     /** Returns true if the key is contended no more. */
     private boolean expire(Cell cell) {
         Queue queue = cell.turns;
-        if (queue != null && queue.holder != 0 && cell.lock == null && context.now() - queue.grantedAt > turnMillis) {
+        if (queue != null && queue.holder != 0 && cell.lock == null && context.now() > queue.expiresAt) {
             context.count(Counter.TURNS_EXPIRED);
+            overruns.expired(queue.holder, queue.grantedAt);
             unlocked(cell);
         }
         if (isContended(cell)) {
@@ -138,6 +143,7 @@ final class Turns {
             if (!next.call.isAnswered()) {
                 queue.holder = next.call.request().getTimestamp();
                 queue.grantedAt = context.now();
+                queue.expiresAt = context.now() + turnMillis + overruns.extraMillis(queue.holder);
                 context.count(Counter.TURNS);
                 long start = next.grantMet == queue.grant ? 0 : queue.spare;
                 queue.grant = context.random.nextLong() | 1;
