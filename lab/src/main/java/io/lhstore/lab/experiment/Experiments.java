@@ -18,6 +18,7 @@ import picocli.CommandLine.Command;
             Failover.class,
             LargeRow.class,
             Overload.class,
+            BadDay.class,
             LargeInputs.class,
             Fill.class,
             ChangedShare.class,
