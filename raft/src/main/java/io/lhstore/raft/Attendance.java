@@ -86,6 +86,20 @@ final class Attendance {
         return follower.sent < Math.min(raft.commit(), follower.overdue);
     }
 
+    /** Once a tick. */
+    void reviewMissed(Progress follower) {
+        boolean missed = follower.voter
+                && follower.match.any < raft.commit()
+                && voters.stream().filter(voter -> voter.match.any >= raft.commit() && isHealthy(voter)).count()
+                        < Quorum.majority(voters.size());
+        follower.missedSince = missed ? Math.min(follower.missedSince, host.now()) : Long.MAX_VALUE;
+    }
+
+    /** Whether commits have been waiting for it to catch up, for longer than a passing delay of another would explain. */
+    boolean isMissed(Progress follower) {
+        return follower.missedSince < host.now() - raft.tuning().electionMillis();
+    }
+
     boolean isSilent(Progress follower) {
         return host.now() - lastSignOf(follower) > 2 * raft.tuning().electionMillis();
     }

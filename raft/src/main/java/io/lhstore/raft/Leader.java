@@ -86,6 +86,12 @@ public final class Leader {
         return members.isHealthy(node);
     }
 
+    /** Whether the group can't commit until that voter has caught up. */
+    public boolean misses(int node) {
+        Progress progress = members.progress(node);
+        return progress != null && members.isMissed(progress);
+    }
+
     /** Whether a majority is healthy and has room on its disks. */
     public boolean hasRoom() {
         return members.hasRoom();
@@ -227,6 +233,7 @@ public final class Leader {
         }
         for (Progress follower : members.followers()) {
             replication.reviewCatchUp(follower);
+            members.reviewMissed(follower);
         }
         List<Integer> fit = members.healthyVoters()
                 .filter(node -> node != members.self.node && host.isFit(node))

@@ -45,6 +45,9 @@ final class Progress {
     /** It has answered all that it was sent, so its node's beats count as hearing from it. */
     boolean answered;
 
+    /** Since when the group has had no quorum without it, while it lags. */
+    long missedSince = Long.MAX_VALUE;
+
     long heardAt;
     Standing standing = Standing.RESTARTED;
 

@@ -157,6 +157,7 @@ final class Replication {
                 .setCommit(raft.commit())
                 .setSettled(settled())
                 .setHeir(leader.heir())
+                .setMissed(members.isMissed(follower))
                 .setUnhurried(
                         raft.commit() >= leader.awaited() && !leader.isHandingOver() && members.isHealthy(follower))
                 .addAllEntries(entries);

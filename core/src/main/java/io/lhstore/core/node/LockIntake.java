@@ -15,6 +15,9 @@ import java.util.TreeMap;
 /**
  * Paces the locks that come to a node without its having had a say: in the entries that it missed, and in snapshots.
  * Each bucket's had room in their day, but the days differ. Leaders send again what is put off here.
+ *
+ * <p>A bucket that has no quorum without this node is never put off for good, since the locks that fill the memory may
+ * be waiting for a primary in it. One such bucket at a time may go beyond the limit.
  */
 final class LockIntake {
     private final Context context;
@@ -23,8 +26,10 @@ final class LockIntake {
     private final long most;
     private final long forgetMillis;
 
-    /** By bucket, when it was last sent entries that were not the newest. */
-    private final Map<Integer, Long> behindAt = new TreeMap<>();
+    /** When a bucket was last sent entries that were not the newest, and whether its commits wait for them. */
+    private record Lag(long at, boolean missed) {}
+
+    private final Map<Integer, Lag> lags = new TreeMap<>();
 
     /** By bucket, the locks of the snapshot that it is installing. */
     private final Map<Integer, Long> reserved = new TreeMap<>();
@@ -53,16 +58,15 @@ final class LockIntake {
     void review(long lockBytes, long heldBytes) {
         this.heldBytes = heldBytes;
         crowded = lockBytes > limit;
-        behindAt.values().removeIf(at -> context.now() - at > forgetMillis);
+        lags.values().removeIf(lag -> context.now() - lag.at > forgetMillis);
+        long current = heldBytes - lags.keySet().stream().mapToLong(this::lockBytes).sum();
+        boolean isFull = heldBytes > most && current > limit / 2;
         goesOn = -1;
-        long current = heldBytes;
-        for (int group : behindAt.keySet()) {
-            current -= lockBytes(group);
-            goesOn = goesOn < 0 || lockBytes(group) > lockBytes(goesOn) ? group : goesOn;
-        }
-        if (heldBytes > most && current > limit / 2) {
-            goesOn = -1;
-        }
+        lags.forEach((group, lag) -> {
+            if ((lag.missed || !isFull) && (goesOn < 0 || lockBytes(group) > lockBytes(goesOn))) {
+                goesOn = group;
+            }
+        });
     }
 
     boolean putsOff(RaftMessage message) {
@@ -70,7 +74,7 @@ final class LockIntake {
                 && message.getCommit() > message.getIndex() + message.getEntriesCount()
                 && Groups.isBucket(message.getGroup());
         if (behind) {
-            behindAt.put(message.getGroup(), context.now());
+            lags.put(message.getGroup(), new Lag(context.now(), message.getMissed()));
         }
         return behind && crowded && message.getGroup() != goesOn;
     }
@@ -81,7 +85,8 @@ final class LockIntake {
         long offered = part.getLockBytes();
         if (offered > limit / 4) {
             long others = heldBytes - lockBytes(group);
-            if (others > limit / 4 && others + offered > most) {
+            boolean passes = part.getMissed() && reservedBytes() - reserved.getOrDefault(group, 0L) <= limit / 4;
+            if (others > limit / 4 && others + offered > most && !passes) {
                 return;
             }
         }

@@ -166,6 +166,7 @@ final class SnapshotSender {
                     .setLevel(machine.level())
                     .setBytes(replica.bytes())
                     .setLockBytes(machine.lockBytes())
+                    .setMissed(leader.misses(destination.node))
                     .addAllSplits(machine.splits()));
         }
 
