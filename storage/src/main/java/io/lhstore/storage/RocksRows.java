@@ -1,5 +1,6 @@
 package io.lhstore.storage;
 
+import io.lhstore.storage.rows.CheckpointFiles;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.RowChange;
@@ -48,6 +49,7 @@ import org.rocksdb.RocksDBException;
 final class RocksRows implements Rows, AutoCloseable {
     private static final String INDEX = "rows";
     private static final String VALUES = "values";
+    private static final String CHECKPOINTS = "checkpoints";
 
     private static final Duration LONGEST_WRITE = Duration.ofSeconds(60);
 
@@ -83,7 +85,9 @@ final class RocksRows implements Rows, AutoCloseable {
         Clears clears = new Clears(State.CLEARS.read(database));
         sample = new SizeSample(State.SAMPLE.read(database), State.DELETED.read(database));
         floor = NativeLibrary.historyFloor(database.rocks, database.versions);
+        CheckpointFiles checkpoints;
         try {
+            checkpoints = new CheckpointFiles(folder.resolve(CHECKPOINTS), database, disk);
             values = new ValueLog(
                     folder.resolve(VALUES),
                     State.VALUES.read(database),
@@ -93,7 +97,7 @@ final class RocksRows implements Rows, AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        staging = new Staging(database, values);
+        staging = new Staging(database, values, checkpoints);
         cache = new NewestCache(database.tuning.newestCacheBytes);
         filter = new KeyFilter(database);
         reader = new VersionReader(database, staging, clears, values, cache, filter);
@@ -136,13 +140,15 @@ final class RocksRows implements Rows, AutoCloseable {
 
     @Override
     public ByteString checkpoint() {
-        return ByteString.copyFrom(database.call(() -> State.CHECKPOINT.read(database)));
+        try (Arena arena = Arena.ofConfined()) {
+            return ByteString.copyFrom(database.call(() -> staging.checkpoints.read(database, arena)));
+        }
     }
 
     @Override
     public void readCheckpoint(Consumer<ByteBuffer> reader) {
         try (Arena arena = Arena.ofConfined()) {
-            reader.accept(database.call(() -> State.CHECKPOINT.read(database, arena)));
+            reader.accept(database.call(() -> staging.checkpoints.read(database, arena)));
         }
     }
 

@@ -79,13 +79,17 @@ public final class Encoding {
             }
         };
         try {
-            CodedOutputStream output = CodedOutputStream.newInstance(collector, Math.min(BUFFER_BYTES, size));
-            writer.writeTo(output);
-            output.flush();
+            writeTo(collector);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         return ByteString.copyFrom(pieces);
+    }
+
+    public void writeTo(OutputStream stream) throws IOException {
+        CodedOutputStream output = CodedOutputStream.newInstance(stream, Math.min(BUFFER_BYTES, size));
+        writer.writeTo(output);
+        output.flush();
     }
 
     /** Fills the buffer, which has exactly {@link #size} bytes, and returns it ready to be read. */

@@ -11,7 +11,10 @@ import org.rocksdb.RocksDBException;
 
 /** The single values that are written, and flushed, together with the rows. */
 public enum State {
+    /** Empty while it is in a file. */
     CHECKPOINT,
+    /** See {@code CheckpointFiles}. */
+    CHECKPOINT_FILE,
     /** The highest log sequence, and the last stamp. */
     PROGRESS,
     /** See {@code SizeSample}. */

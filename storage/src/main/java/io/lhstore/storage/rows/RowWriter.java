@@ -405,7 +405,9 @@ public final class RowWriter {
 
     public void flush() throws RocksDBException {
         long through = drain();
+        Runnable removal = staging.checkpoints.removalOfReplaced();
         database.flush();
+        removal.run();
         flushedStamp.accumulateAndGet(through, Math::max);
     }
 

@@ -43,6 +43,7 @@ public final class Staging implements AutoCloseable {
     private static final int MAX_CHANGED_KEYS = 4096;
 
     public final ChangeIndex changeIndex;
+    public final CheckpointFiles checkpoints;
 
     private final Database database;
     private final ValueLog values;
@@ -68,13 +69,14 @@ public final class Staging implements AutoCloseable {
     /** Once a drain has failed, this stays failed. */
     private volatile CompletableFuture<?> lastDrain = CompletableFuture.completedFuture(true);
 
-    public Staging(Database database, ValueLog values) throws RocksDBException {
+    public Staging(Database database, ValueLog values, CheckpointFiles checkpoints) throws RocksDBException {
         ByteBuffer progress = State.PROGRESS.read(database);
         long stamp = progress.hasRemaining() ? progress.getLong(Long.BYTES) : 0;
         stagedFrom = stamp + 1;
         changeIndex = new ChangeIndex(database, stamp, Stage.capacity(database.tuning.stageBytes) / 2);
         this.database = database;
         this.values = values;
+        this.checkpoints = checkpoints;
         active = new Stage(arena, database.tuning.stageBytes);
         other = new Stage(arena, database.tuning.stageBytes);
         batch = new WriteBatch(database.tuning.stageBytes);
@@ -196,10 +198,15 @@ public final class Staging implements AutoCloseable {
             });
             changes.finish();
             for (Map.Entry<State, Encoding> entry : state.entrySet()) {
-                put(entry.getKey(), entry.getValue());
+                if (entry.getKey() == State.CHECKPOINT) {
+                    putCheckpoint(entry.getValue());
+                } else {
+                    put(entry.getKey(), entry.getValue());
+                }
             }
             values.sync();
             database.write(batch, longestKey);
+            checkpoints.noteWritten();
         } catch (RocksDBException e) {
             throw database.failure(e);
         }
@@ -224,7 +231,12 @@ public final class Staging implements AutoCloseable {
         }
     }
 
-    /** A checkpoint holds the values of all locks, and the heap may have no room for them twice. */
+    private void putCheckpoint(Encoding checkpoint) throws RocksDBException {
+        byte[] file = checkpoints.save(checkpoint);
+        put(State.CHECKPOINT_FILE, Encoding.of(file));
+        put(State.CHECKPOINT, file.length == 0 ? checkpoint : Encoding.of(new byte[0]));
+    }
+
     private void put(State state, Encoding value) throws RocksDBException {
         try (Arena scratch = Arena.ofConfined()) {
             ByteBuffer key =

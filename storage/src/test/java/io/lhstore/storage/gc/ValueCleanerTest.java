@@ -12,6 +12,7 @@ import io.lhstore.storage.memory.SizeSample;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
+import io.lhstore.storage.rows.CheckpointFiles;
 import io.lhstore.storage.rows.Clears;
 import io.lhstore.storage.rows.DeadRanges;
 import io.lhstore.storage.rows.RowWriter;
@@ -41,7 +42,7 @@ class ValueCleanerTest {
         Database database = new Database(path.resolve("rows"), MEMORY_BYTES, disk, true);
         try (ValueLog values = new ValueLog(
                         Files.createDirectory(path.resolve("values")), NOTHING_SAVED, NOTHING_SAVED, 0, disk);
-                Staging staging = new Staging(database, values);
+                Staging staging = new Staging(database, values, new CheckpointFiles(path.resolve("checkpoints"), database, disk));
                 NewestCache cache = new NewestCache(0)) {
             Clears clears = new Clears(NOTHING_SAVED);
             VersionReader reader = new VersionReader(database, staging, clears, values, cache, new KeyFilter(database));
