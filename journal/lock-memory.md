@@ -26,8 +26,6 @@ Without it, [large transactions starved small ones](bugs/bulk-writers-starve-sma
 
 ## Still open
 
-- A checkpoint is one RocksDB value with all locks, and is copied in native memory on its way there. With transactions of 64 MB, nodes of 512 MiB peaked at about 600 MiB
-  resident, and at 599 to 753 MiB while they caught up. No heap ran out, but a container with a hard limit would end them. Checkpoints need to go in pieces.
 - A waiting client sends its refused prewrites again every 128 ms or so, which takes time from the transactions that may go on.
   One store's large commits [wait in the store](bugs/many-large-commits-time-out.md), but those of many stores don't. With 48 stores that wrote 8 MiB values, 11 of 114 transactions
   failed, and a node peaked at 991 MiB. It closes a connection whose unfinished frame has no room, where it should give it a turn.
