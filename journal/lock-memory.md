@@ -28,5 +28,5 @@ Without it, [large transactions starved small ones](bugs/bulk-writers-starve-sma
 
 - A waiting client sends its refused prewrites again every 128 ms or so, which takes time from the transactions that may go on.
   One store's large commits [wait in the store](bugs/many-large-commits-time-out.md), but those of many stores don't. With 48 stores that wrote 8 MiB values, 11 of 114 transactions
-  failed, and a node peaked at 991 MiB. It closes a connection whose unfinished frame has no room, where it should give it a turn.
+  failed. A node closes a connection whose unfinished frame has no room, where it should give it a turn.
   Leaving it unread would not do, since the sender's kernel ends a connection that takes nothing for 4 s.

@@ -90,7 +90,9 @@ final class Attendance {
     void reviewMissed(Progress follower) {
         boolean missed = follower.voter
                 && follower.match.any < raft.commit()
-                && voters.stream().filter(voter -> voter.match.any >= raft.commit() && isHealthy(voter)).count()
+                && voters.stream()
+                                .filter(voter -> voter.match.any >= raft.commit() && isHealthy(voter))
+                                .count()
                         < Quorum.majority(voters.size());
         follower.missedSince = missed ? Math.min(follower.missedSince, host.now()) : Long.MAX_VALUE;
     }

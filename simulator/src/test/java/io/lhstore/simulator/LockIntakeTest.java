@@ -34,7 +34,10 @@ class LockIntakeTest extends Script {
     void aBucketThatNeedsTheNodeForAQuorumGetsItsSnapshot() {
         settings = settings.with(Setting.TAIL_BYTES, 0).with(Setting.TAIL_DISK_BYTES, 0);
         startWithLittleRoom(5);
-        List<Host> shared = cluster.layout.replicas(0).stream().filter(cluster.layout.replicas(1)::contains).map(cluster::host).toList();
+        List<Host> shared = cluster.layout.replicas(0).stream()
+                .filter(cluster.layout.replicas(1)::contains)
+                .map(cluster::host)
+                .toList();
         assertThat(shared).hasSize(1);
         Runnable reconnect = isolate(shared.getFirst().port());
         long unfinished = timestamp();
@@ -51,10 +54,16 @@ class LockIntakeTest extends Script {
         List<String> waiting = lockMany(1, start, primary);
         List<Hold<?>> slow = List.of(
                 hold(RaftMessage.class, message -> message.getGroup() == 0).to(late.port()),
-                hold(PeerMessage.class, message -> message.hasSnapshotPart() && message.getSnapshotPart().getGroup() == 0));
+                hold(
+                        PeerMessage.class,
+                        message -> message.hasSnapshotPart()
+                                && message.getSnapshotPart().getGroup() == 0));
         reconnect.run();
         eventually("it has the waiting locks", () -> applied(late, 1) == applied(leader(1), 1));
-        Host other = followers(0).stream().filter(host -> !host.equals(late)).findFirst().orElseThrow();
+        Host other = followers(0).stream()
+                .filter(host -> !host.equals(late))
+                .findFirst()
+                .orElseThrow();
         other.crash();
         slow.forEach(Hold::stopCatching);
 
@@ -77,8 +86,11 @@ class LockIntakeTest extends Script {
 
     /** About as much as a transaction may have. */
     private List<String> lockMany(int bucket, long start, String primary) {
-        List<String> keys = IntStream.range(0, 33).mapToObj(i -> keyIn(bucket, BUCKETS, "large" + i + "-")).toList();
-        keys.forEach(key -> assertThat(send(prewrite(key, start, primary, VALUE)).getCode()).isEqualTo(Code.OK));
+        List<String> keys = IntStream.range(0, 33)
+                .mapToObj(i -> keyIn(bucket, BUCKETS, "large" + i + "-"))
+                .toList();
+        keys.forEach(key ->
+                assertThat(send(prewrite(key, start, primary, VALUE)).getCode()).isEqualTo(Code.OK));
         return keys;
     }
 }

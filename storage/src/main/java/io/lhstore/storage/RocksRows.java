@@ -1,6 +1,5 @@
 package io.lhstore.storage;
 
-import io.lhstore.storage.rows.CheckpointFiles;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.RowChange;
@@ -20,6 +19,7 @@ import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.NativeLibrary;
 import io.lhstore.storage.rocks.State;
+import io.lhstore.storage.rows.CheckpointFiles;
 import io.lhstore.storage.rows.Clears;
 import io.lhstore.storage.rows.DeadRanges;
 import io.lhstore.storage.rows.RangeExport;

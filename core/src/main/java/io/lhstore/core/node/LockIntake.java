@@ -59,7 +59,8 @@ final class LockIntake {
         this.heldBytes = heldBytes;
         crowded = lockBytes > limit;
         lags.values().removeIf(lag -> context.now() - lag.at > forgetMillis);
-        long current = heldBytes - lags.keySet().stream().mapToLong(this::lockBytes).sum();
+        long current =
+                heldBytes - lags.keySet().stream().mapToLong(this::lockBytes).sum();
         boolean isFull = heldBytes > most && current > limit / 2;
         goesOn = -1;
         lags.forEach((group, lag) -> {

@@ -72,7 +72,11 @@ public final class CheckpointFiles {
         files.add(number);
         try {
             int checksum = disk.whenThereIsRoom(checkpoint.size(), () -> write(checkpoint));
-            return ByteBuffer.allocate(NAME_BYTES).putLong(number).putInt(checkpoint.size()).putInt(checksum).array();
+            return ByteBuffer.allocate(NAME_BYTES)
+                    .putLong(number)
+                    .putInt(checkpoint.size())
+                    .putInt(checksum)
+                    .array();
         } catch (IOException e) {
             throw failure(e);
         }

@@ -42,7 +42,8 @@ class ValueCleanerTest {
         Database database = new Database(path.resolve("rows"), MEMORY_BYTES, disk, true);
         try (ValueLog values = new ValueLog(
                         Files.createDirectory(path.resolve("values")), NOTHING_SAVED, NOTHING_SAVED, 0, disk);
-                Staging staging = new Staging(database, values, new CheckpointFiles(path.resolve("checkpoints"), database, disk));
+                Staging staging = new Staging(
+                        database, values, new CheckpointFiles(path.resolve("checkpoints"), database, disk));
                 NewestCache cache = new NewestCache(0)) {
             Clears clears = new Clears(NOTHING_SAVED);
             VersionReader reader = new VersionReader(database, staging, clears, values, cache, new KeyFilter(database));
