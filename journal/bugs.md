@@ -226,11 +226,9 @@ Three more failed on e2ab588, and are traced: [5374](bugs/recovery-from-a-torn-t
 |---|---|---|
 | 250816 | `recover` lists a transaction whose primary's bucket was not lost. That sound bucket had raised its horizon to the recovery's timestamp and had no trace of the transaction, so it answered "too old". The search then found no commit, and the lock was rolled back. | No: only the report has a line too many. If the recovery's question says that the asker holds a lock, the seed passes. But here the asker was a rebuilt bucket, whose lock may have ended long ago, so that is not safe as it stands. |
 | 262245 | Two processes were node 6, and the real one exited, calling the other a twin. An emptied node had rejoined with the table of the given-up side, and then entered the new generation. Until it got the new table, it welcomed a newcomer with the old one, under an id that the new generation had given to another. A welcome is not checked against the ids that its lineage gives up. | None was seen: the newcomer counts as an emptied disk. It costs a sound node, and takes given-up nodes that still run while others join. |
-| 282525 | After a recovery the oracle is placed on a node that has no replica, for good. The tables show one address under two ids, so it may be the case above. Not traced further. | None was seen, but the run ended before its checks. |
 | 277366 | `init` was answered before the first node had synced its table. All nodes lost power 2 ms later, and came back in no cluster. | Not for users: the simulator sends the bare request, while the command and `Admin.init` go on to wait until the cluster is healthy. |
 | 278827 | A node with an empty disk and a clock that ran five times too fast took its own dead start for a twin, and exited. It subtracts the silence that a peer measured from its own time, so the dead start seemed to go on. | No: an outage of one node. |
 | 272872 | As 206966, but in a short run: the audit goes steadily through 350 pages, mostly of observers' keys, and ends as too old at a limit of 3.4 s. The simulator asks too much, though it also shows what kept deletions cost a scan. | No. |
 | 317898 | Another false twin. Two peers gave silences for the dead start that were 2 s apart, and the node takes any two sightings 1.5 s apart, from whichever peers, for proof that it lives. Why one had heard it so much later is not traced. | No: an outage of one node. |
-| 316652 | As 192997, in spite of its fix: with 323 buckets and a table that kept changing, `recover` gave up its wait for every node to have the newest one. Why the table had not come to rest is not traced. | No: the command refuses before it changes anything. |
 | 342253 | A coordinated transaction committed in entries that were then lost, and a reader saw it. The recovery listed it and rolled it back, so its client was later told "not committed". The check takes that answer to mean that it never committed, and objects to the read. | No: the loss was reported. |
-| 323761, 325865 | A client was still waiting at the end; the follower of changes timed out on a refused connection. Neither is traced. | None was seen. |
+| 323761 | On eff362f8, a client's table was two generations old. It asked six removed nodes in turn for a newer one, 2.5 s each, until its 15 s were over, and then began again. It never asked the live node that gave it timestamps. | No: it times out. |

@@ -11,6 +11,7 @@ The follower of changes timed out with "n1:7400: no answer".
 ## Cause
 
 The cluster began as one node, the only address that the follower was given or had learned. It sent nothing from 0.6 s to 34.4 s. Three nodes joined in that time, and the first was drained and removed at 30.1 s.
+Seed 325865, on eff362f8, is the same: its follower knew three nodes, and all three had been removed before it heard from any.
 
 ## Fix
 

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -45,6 +46,7 @@ final class Losses {
             .thenComparingLong(copy -> copy.replica.getLastIndex());
 
     private final Layout layout;
+    private final Layout before;
     private final NavigableSet<Integer> lost;
     private final Map<Integer, NodeInfo> nodes = new TreeMap<>();
     private final Map<Integer, List<Copy>> copies = new HashMap<>();
@@ -62,6 +64,12 @@ final class Losses {
     private int generation;
 
     Losses(Recovery.View view, Collection<Integer> lost) {
+        this(view, lost, view.layout());
+    }
+
+    /** @param before the table of an earlier look */
+    Losses(Recovery.View view, Collection<Integer> lost, Layout before) {
+        this.before = before;
         this.lost = new TreeSet<>(lost);
         layout = view.layout();
         lineage = layout.recovery().getLineage().toBuilder()
@@ -185,6 +193,15 @@ final class Losses {
                 .toList();
     }
 
+    /** A lost bucket's move never ends, and gets one target after another. No node needs to have heard of the latest. */
+    private long versionOfVoters(Placement placement) {
+        Placement old = Objects.requireNonNullElse(before.placement(placement.getGroup()), placement);
+        boolean same = old.getLevel() == placement.getLevel()
+                && old.getConfigIndex() == placement.getConfigIndex()
+                && old.getReplicasList().equals(placement.getReplicasList());
+        return (same ? old : placement).getVersion();
+    }
+
     private boolean isRemoved(int node) {
         Member member = layout.member(node);
         return member == null || member.getState() == Member.State.REMOVED;
@@ -305,7 +322,7 @@ final class Losses {
                                 .formatted(id, Groups.name(group))));
         // Its answer may be older than the move or the rebuilding that the table shows. A table that came in pages
         // may have placements that are newer than itself, and with the control group lost, no node will get further.
-        long version = Math.min(placement.getVersion(), layout.version());
+        long version = Math.min(versionOfVoters(placement), layout.version());
         placement.getReplicasList().stream()
                 .filter(id -> Groups.isBucket(group)
                         && nodes.containsKey(id)

@@ -220,8 +220,9 @@ public final class Recovery {
         Losses losses = new Losses(view, lost);
         for (int look = 1; losses.obstacle().isPresent() && look < (losses.isOnlyEarly() ? MOST_LOOKS : 2); look++) {
             link.pause(SECOND_LOOK_MILLIS);
+            Layout before = view.layout();
             view = link.look(Cluster.FULL);
-            losses = new Losses(view, lost);
+            losses = new Losses(view, lost, before);
         }
         return plan(view, losses, lost);
     }

@@ -83,6 +83,22 @@ class LossesTest {
                 .containsExactly(5);
     }
 
+    @Test
+    void aNodeNeedsTheTableOfALostBucketsVotersButNotOfItsLatestTarget() {
+        Table.Builder table = table();
+        Placement.Builder bucket = place(table, 0, 0).setReplicas(2, 5).setVersion(1);
+        Layout before = layout(table);
+        List<NodeInfo> lagging = List.of(blank(4).build(), blank(5).build());
+        table.setVersion(2);
+        bucket.setVersion(2).addAllTarget(List.of(5, 1, 2));
+        assertThat(new Losses(new Recovery.View(layout(table), lagging), List.of(1, 2), before).obstacle())
+                .isEmpty();
+
+        bucket.setConfigIndex(9);
+        assertThat(new Losses(new Recovery.View(layout(table), lagging), List.of(1, 2), before).obstacle())
+                .contains("node 5 has yet to get the newest table");
+    }
+
     /** Nodes 1 to 3 are lost, and held every bucket. */
     private static Table.Builder table() {
         Table.Builder table = Table.newBuilder().setVersion(1).setBuckets(1).setFeatureLevel(4);
@@ -105,11 +121,15 @@ class LossesTest {
         return node == 4 ? info.addLeads(Groups.ORACLE).addLeads(Groups.CONTROL) : info;
     }
 
-    private static Losses losses(Table.Builder table, NodeInfo.Builder... nodes) {
+    private static Layout layout(Table.Builder table) {
         Layout layout = new Layout();
         layout.apply(table.build());
+        return layout;
+    }
+
+    private static Losses losses(Table.Builder table, NodeInfo.Builder... nodes) {
         List<NodeInfo> infos = Stream.of(nodes).map(NodeInfo.Builder::build).toList();
-        return new Losses(new Recovery.View(layout, infos), List.of(1, 2, 3));
+        return new Losses(new Recovery.View(layout(table), infos), List.of(1, 2, 3));
     }
 
     private static Stream<String> buckets(Losses losses) {
