@@ -12,3 +12,6 @@ seconds old.
 **Test.** `MachineClocksTest` failed without the fix. The script now exits 0.
 
 **Cost.** Keys do not expire, and holds do not end, while only one machine of several is live.
+
+A tester of the fix reported that cost as a regression: three nodes on one machine expired nothing once a second machine had died. It stays, since the other
+way deletes keys early. `status` is unhealthy meanwhile, and its advice, to start or remove the dead node, ends the wait.

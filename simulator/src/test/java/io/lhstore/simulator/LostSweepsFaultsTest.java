@@ -106,6 +106,27 @@ class LostSweepsFaultsTest extends SweepScript {
     }
 
     @Test
+    void aRefillStartsOverIfADeletionThatItObeysIsStopped() {
+        controlNodes = 3;
+        start(3, 1);
+        List<String> keys = List.of("site1/", "site2/");
+        store("old", keys);
+        long backup = timestamp();
+        loseWithoutSurvivor();
+        ClusterJob deletion = submit(task(Action.DELETE));
+        ClusterJob refill = beginRefill(Range.ALL, backup);
+        seconds(1);
+        load(refill, keys);
+
+        order(JobOrder.newBuilder().setRound(deletion.getRound()).setAbandon(true));
+        reach(deletion, now -> now.getState() == ClusterJob.State.ABANDONED);
+        seconds(1);
+        finishRefill(reach(refill, now -> now.getRestore().getPhase() == RestorePlan.Phase.LOADING), keys);
+
+        assertThat(values(keys)).containsOnly("old");
+    }
+
+    @Test
     void aRewindThatLosesOneBucketsHistoryFinishesTheOthers() {
         controlNodes = 3;
         replicas = 1;
@@ -181,6 +202,10 @@ class LostSweepsFaultsTest extends SweepScript {
     }
 
     private void refill(Range range, long backup, List<String> keys) {
+        finishRefill(beginRefill(range, backup), keys);
+    }
+
+    private ClusterJob beginRefill(Range range, long backup) {
         ClusterJob job = submit(ClusterJob.newBuilder()
                 .setAttended(true)
                 .setRestore(RestorePlan.newBuilder()
@@ -188,6 +213,10 @@ class LostSweepsFaultsTest extends SweepScript {
                         .setBackupTimestamp(backup)
                         .addRanges(KeyGap.newBuilder().setFirst(range.first()).setLast(range.last()))));
         reach(job, now -> now.getRestore().getPhase() == RestorePlan.Phase.LOADING);
+        return job;
+    }
+
+    private void load(ClusterJob job, List<String> keys) {
         send(LoadPage.request(
                 keys.stream()
                         .map(Recorded::encode)
@@ -198,6 +227,10 @@ class LostSweepsFaultsTest extends SweepScript {
                                 .build())
                         .toList(),
                 job.getRound()));
+    }
+
+    private void finishRefill(ClusterJob job, List<String> keys) {
+        load(job, keys);
         order(JobOrder.newBuilder().setRound(job.getRound()).setFinish(JobProgress.getDefaultInstance()));
         end(job);
     }

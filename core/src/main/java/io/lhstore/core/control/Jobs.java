@@ -188,7 +188,7 @@ final class Jobs {
         job.setTrouble(trouble).setTries(job.getTries() + 1).setCarrier(carrierAfter(job.getCarrier()));
     }
 
-    private void startOver(ClusterJob.Builder job, String reason) {
+    void startOver(ClusterJob.Builder job, String reason) {
         job.setRound(nextRound()).clearProgress().setTrouble(reason).setTries(job.getTries() + 1);
         kind(job).startOver(job);
     }

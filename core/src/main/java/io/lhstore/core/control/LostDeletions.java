@@ -71,14 +71,17 @@ final class LostDeletions {
     void review() {
         ClusterJob known = Restorations.running(layout.jobs());
         for (ClusterJob.Builder job : jobs.running()) {
-            // The list is final once the table shows it, so that every page is loaded alike.
-            if (job.getRestore().getPhase() == RestorePlan.Phase.LOADING
-                    && !Restorations.isWhole(job.getRestore())
-                    && (known == null
-                            || known.getRound() != job.getRound()
-                            || known.getRestore().getTimestamp() == 0)) {
-                List<SweepTask> deletions = since(job.getRestore().getBackupTimestamp());
+            if (job.getRestore().getPhase() != RestorePlan.Phase.LOADING || Restorations.isWhole(job.getRestore())) {
+                continue;
+            }
+            List<SweepTask> deletions = since(job.getRestore().getBackupTimestamp());
+            // A round's list is final once the table shows it, so that every page is loaded alike.
+            if (known == null
+                    || known.getRound() != job.getRound()
+                    || known.getRestore().getTimestamp() == 0) {
                 job.getRestoreBuilder().clearDeletions().addAllDeletions(deletions);
+            } else if (!deletions.containsAll(job.getRestore().getDeletionsList())) {
+                jobs.startOver(job, "a deletion whose keys it left out has been stopped");
             }
         }
         if (!RecoveryPlans.isRunning(layout.recovery())) {
