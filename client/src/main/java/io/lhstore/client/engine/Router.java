@@ -25,7 +25,7 @@ final class Router {
     /** Every so many failures, a call ignores the remembered leader, in case two nodes point at each other. */
     private static final int DOUBT_LEADER_EVERY = 4;
 
-    /** Every so many failures, a call for timestamps asks the oracle itself, in case the relays can't reach it. */
+    /** Every so many failures, a call for timestamps asks another node, in case the relays can't reach the oracle. */
     private static final int SKIP_RELAYS_EVERY = 3;
 
     private static final int PASSED_WORK_LEVEL = 4;
@@ -50,6 +50,7 @@ final class Router {
     private int[] leaders = new int[0];
     private @Nullable Peer[] byId = new Peer[0];
     private List<Integer> relays = List.of();
+    private List<Integer> standIns = List.of();
     private List<Peer> everyone = List.of();
     private long everyoneVersion = -1;
     private @Nullable Peer lastHeard;
@@ -115,15 +116,27 @@ final class Router {
                     ? firstUsable(layout.replicas(bucket), call.rotation)
                     : inGroup(bucket, call.rotation);
         } else if (call.request.hasTimestamps()) {
-            boolean skips = call.rotation % SKIP_RELAYS_EVERY == SKIP_RELAYS_EVERY - 1;
-            Peer relay = skips ? null : firstUsable(relays, spread + call.rotation);
-            peer = relay != null && !relay.impaired && !peers.isShunned(relay)
-                    ? relay
-                    : inGroup(Groups.ORACLE, call.rotation);
+            Peer relay = relays.isEmpty() ? null : relay(call.rotation);
+            peer = relay != null ? relay : inGroup(Groups.ORACLE, call.rotation);
         } else {
             peer = call.rotation == 0 && lastHeard != null && peers.usable(lastHeard) ? lastHeard : null;
         }
         return peer != null ? peer : anyNode(spread + call.rotation, null);
+    }
+
+    /**
+     * A cluster has relays because the oracle can't bear all its clients. If those of a late relay turned to it, it would
+     * be late for every relay, and stay so. Any node can stand in, and each client picks its own.
+     */
+    private @Nullable Peer relay(int rotation) {
+        boolean skips = rotation % SKIP_RELAYS_EVERY == SKIP_RELAYS_EVERY - 1;
+        Peer relay = skips ? null : fitToRelay(relays, spread + rotation);
+        return relay != null ? relay : fitToRelay(standIns, spread + (skips ? rotation / SKIP_RELAYS_EVERY : rotation));
+    }
+
+    private @Nullable Peer fitToRelay(List<Integer> ids, int from) {
+        Peer peer = firstUsable(ids, from);
+        return peer == null || peer.impaired || peers.isShunned(peer) ? null : peer;
     }
 
     /** A node that the table calls up has work to give, though this client may not reach it. */
@@ -282,9 +295,8 @@ final class Router {
         if (holder == null || host != null || !(call.isKeyed() || call.request.hasTimestamps())) {
             return;
         }
-        if (call.request.hasTimestamps() && relays.stream().anyMatch(id -> member(id) == holder)) {
+        if (call.request.hasTimestamps() && !relays.isEmpty()) {
             peers.shun(holder);
-            return;
         }
         int group = call.isKeyed() ? call.request.getBucket() : Groups.ORACLE;
         List<Integer> replicas = layout.replicas(group);
@@ -316,6 +328,7 @@ final class Router {
     private void indexMembers() {
         byId = new Peer[layout.members().stream().mapToInt(Member::getId).max().orElse(0) + 1];
         relays = new ArrayList<>();
+        standIns = new ArrayList<>();
         List<String> members = new ArrayList<>();
         List<String> retired = new ArrayList<>();
         for (Member member : layout.members()) {
@@ -328,9 +341,7 @@ final class Router {
             } else {
                 byId[member.getId()] = peer;
                 members.add(member.getAddress());
-                if (member.getRole() == Member.Role.RELAY) {
-                    relays.add(member.getId());
-                }
+                (member.getRole() == Member.Role.RELAY ? relays : standIns).add(member.getId());
             }
         }
         cluster.learn(new KnownCluster.Nodes(layout.version(), members, retired));
