@@ -74,3 +74,28 @@ What went wrong, as far as the counters show ([falling-behind.md](falling-behind
    and a row takes five at this latency, which explains a part.
 
 Not measured: throughput per core at saturation. Not built: a row that 2% of all transactions read still sends them all to one node.
+
+## Again, with 0.4.0
+
+These runs looked for faults and not for speed. They shared 8 cores of a busy machine, and each was made once.
+
+**Real processes.** In `bin/lab bad-day`, clients sleep through 300 splits under 600 locks and wake together. Then twice the peak is offered for a minute, while the oracle's leader is killed and 30 workers are to die.
+A process could open only 20,000 files, so 2,000 clients and 24 nodes did not fit in one run. Neither run had relays or coordinated commits.
+
+| | failed in the wake | in the flood | afterwards | third forwards | nodes that ended | checks, none wrong |
+|---|--:|--:|--:|--:|--:|--:|
+| `--nodes 24 --clients 750 --memory 512MiB` | 0 | 588 | 0 | 0 | 0 | 402,927 |
+| `--nodes 8 --clients 2000 --memory 1GiB` | 0 | 1,777 | 0 | 0 | 0 | 612,844 |
+
+Every client committed afterwards. In the second run 11 of the 30 workers failed before their deaths, ten with a conflict on a key of their own. A prewrite that is sent again after its rollback gets that answer; we did not confirm that these were such.
+
+**The simulator** found that [the clients of a late relay swamp the oracle](bugs/late-relay-swamps-oracle.md). With that fixed:
+
+- `--nodes 30 --stores 2000 --speed 0.1 --round-trip 8 --rate 12 --flood 80 --rounds 12 --cold --faults`. The minute's flood is about five times what the nodes can do, and commits fell from 9 a second and node to none.
+  The backlog went in 53 s. The next two rounds committed 4 and 9 of the 12 offered, with no failure; before the fix, none. No client was refused a third forward until the faults, and 27 then.
+- `--nodes 600 --rate 20 --seconds 2 --rounds 5 --cold --faults`, with 2,000 clients that were 472 splits stale. Four rounds committed 0, 1, 23 and 28 a second and node, and no transaction failed.
+  But 1,683 requests were refused a third forward. The 19 that we looked at were for the oracle, which was swamped by the nodes that stood in for relays and had changed its leader. That is [still open](../README.md#known-issues).
+
+Both were stopped for lack of time before their closing check of the history, and the second before its faults. A flood on 600 nodes was not run to its end.
+
+Before the fix, the same wake on 600 nodes also had refusals for buckets, nearly all from the two storage nodes that held the oracle's replicas and were swamped. That may explain the 28 above, which can no longer be traced.

@@ -1,7 +1,9 @@
 package io.lhstore.simulator;
 
+import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.simulator.world.Host;
@@ -41,6 +43,23 @@ class LateRelayTest extends Script {
         resume.run();
 
         assertThat(askers.size()).as("clients that asked the oracle itself").isLessThan(CLIENTS / 5);
+    }
+
+    @KnownIssue("requests that the oracle has yet to answer")
+    void aNodeThatStandsInSendsALateOracleNoMoreThanARelayDoes() {
+        controlNodes = 3;
+        relays = 1;
+        start(3, 1);
+        Host standIn = cluster.hosts().get(3);
+        Hold<Request> sent = hold(Request.class, Request::hasTimestamps).from(standIn.port());
+        for (int i = 0; i < 20; i++) {
+            var _ = ask(standIn, Request.newBuilder().setTimestamps(Request.Timestamps.getDefaultInstance()));
+            world.run(2 * MILLI);
+        }
+        int unanswered = sent.caught.size();
+        sent.release();
+
+        assertThat(unanswered).as("requests that the oracle has yet to answer").isBetween(1, 2);
     }
 
     private void takeTimestamps(List<Client> crowd) {
