@@ -35,7 +35,6 @@ import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,7 +66,7 @@ public final class Database {
 
     private final Path folder;
     private final Disk disk;
-    private final WriteOptions unlogged;
+    private final Writes writes;
     private final BlockSizes blockSizes;
     private final StampedLock guard = new StampedLock();
     private final ScheduledExecutorService reviewer =
@@ -119,7 +118,7 @@ public final class Database {
         versions = families.get(0);
         notes = families.get(1);
         state = families.get(2);
-        unlogged = new WriteOptions().setDisableWAL(true);
+        writes = new Writes(rocks);
         blockSizes = new BlockSizes(rocks, List.of(versions, notes));
         jobSizes = new JobSizes(rocks, versions, List.of(notes, state), tuning.stageBytes);
         room = new CompactionRoom(rocks, families, tuning, jobSizes, folder, disk);
@@ -178,7 +177,7 @@ public final class Database {
         if (BlockSizes.isLong(longestKey)) {
             whenThereIsRoom(blockSizes::review);
         }
-        whenThereIsRoom(() -> rocks.write(unlogged, batch));
+        whenThereIsRoom(() -> writes.write(batch));
     }
 
     /** It has a thread of its own, since every other may be waiting for a compaction that this would let go on. */
@@ -246,7 +245,7 @@ public final class Database {
                 WriteBatch nothing = new WriteBatch()) {
             whenThereIsRoom(() -> {
                 // RocksDB recovers only while no flush is queued. A write is refused until then, and queues none.
-                rocks.write(unlogged, nothing);
+                writes.write(nothing);
                 rocks.flush(options, List.of(versions, notes, state));
             });
         } finally {
@@ -307,7 +306,7 @@ public final class Database {
                 rocks.cancelAllBackgroundWork(false);
                 rescuer.close();
                 rocks.close();
-                unlogged.close();
+                writes.close();
                 tuning.close();
             }
         } finally {
