@@ -15,4 +15,3 @@ A full node needs room to free space. `Reserve` limits the two kinds of work tha
 
 - Rollback markers, and the commit markers that are written when a bucket is excused, take room unchecked.
 - A restart gives catching up a new quarter of what is free.
-- With less room than one table, nothing is freed.

@@ -58,7 +58,7 @@ on two busy cores left 7.2 MiB free at least, where the limit is 3.9.
 ## Limits
 
 A table can't be rewritten with less room than its size. One of 64 MiB needs about 170 MiB free beyond a stage, which a reserve of the default size
-has on any disk from 4 GiB on. Without the stage set aside, jobs that each took half of what was left came within 1.5 MB of a full disk in the test. History within the retention time needs room as before.
+has on any disk from 4 GiB on. A [spare file](bugs/no-room-for-one-table.md) holds it against other programs. Without the stage set aside, jobs that each took half of what was left came within 1.5 MB of a full disk in the test. History within the retention time needs room as before.
 
 ## Two faults found by reading RocksDB
 

@@ -11,6 +11,6 @@ So each waits for the other. The test confirms the conditions; no native stack w
 **Fix.** No write waits inside RocksDB. `Writes` has it refused instead, and tries again.
 
 **Test.** `StalledWriteTest.aWriteThatWaitsForAFlushGoesOnOnceThatHasRoom` holds the flush until a write is stalled, and then fails it with tables that are links to `/dev/full`.
-Without the fix the write had not ended after 40 s.
+Without the fix the write had not ended after 40 s. `FullDiskTest` now ends.
 
 **Cost.** A stalled write looks again each millisecond. While RocksDB slows writes, as from 30 tables in level 0, they get about half of its rate, by arithmetic. Not measured.

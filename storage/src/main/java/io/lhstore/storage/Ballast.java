@@ -6,11 +6,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.rocks.NativeLibrary;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.SplittableRandom;
 
 /** A file that gives up some of its space each time the node has to start on a full disk: starting writes a little. */
 final class Ballast {
@@ -29,11 +27,8 @@ final class Ballast {
                 channel.truncate(Math.max(0, size - lacking)).force(true);
             }
         } else if (size < whole && disk.freeBytes() > 4 * MAX_BYTES) {
-            // Random, since a file system may store zeros in no space at all.
-            byte[] noise = new byte[(int) (whole - size)];
-            new SplittableRandom().nextBytes(noise);
             try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
-                Disk.write(channel, size, ByteBuffer.wrap(noise));
+                Disk.writeNoise(channel, size, whole);
             }
         }
     }

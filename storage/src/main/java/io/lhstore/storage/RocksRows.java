@@ -119,7 +119,10 @@ final class RocksRows implements Rows, AutoCloseable {
         if (!Disk.exists(folder.resolve(VALUES))) {
             throw new DamagedException(folder.resolve(VALUES) + " is missing", null);
         }
-        Database database = new Database(folder.resolve(INDEX), memoryBytes, disk, false);
+        return open(new Database(folder.resolve(INDEX), memoryBytes, disk, false), folder, disk);
+    }
+
+    static RocksRows open(Database database, Path folder, Disk disk) {
         try {
             return database.call(() -> new RocksRows(database, folder, disk));
         } catch (RuntimeException e) {

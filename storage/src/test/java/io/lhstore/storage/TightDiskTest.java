@@ -2,22 +2,21 @@ package io.lhstore.storage;
 
 import static io.lhstore.core.io.RowsContract.key;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Version;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.storage.os.Disk;
+import io.lhstore.storage.rocks.Database;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -27,6 +26,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.AbstractEventListener;
+import org.rocksdb.TableFileCreationBriefInfo;
+import org.rocksdb.TableFileCreationReason;
 
 /** Small rows, which only compactions can remove, on a disk that says that it is small. */
 @Timeout(90)
@@ -39,6 +41,9 @@ class TightDiskTest {
     Path path;
 
     private RocksRows rows;
+    private Database database;
+    private AbstractEventListener listener;
+    private volatile Runnable beforeACompactionWrites = () -> {};
     private Disk disk;
     private volatile long capacity;
     private long time = 10;
@@ -59,18 +64,31 @@ class TightDiskTest {
         };
         Disk.createFolder(path.resolve("rows"));
         RocksRows.create(path, memoryBytes, disk);
-        rows = RocksRows.open(path, memoryBytes, disk);
+        listener =
+                new AbstractEventListener(AbstractEventListener.EnabledEventCallback.ON_TABLE_FILE_CREATION_STARTED) {
+                    @Override
+                    public void onTableFileCreationStarted(TableFileCreationBriefInfo table) {
+                        if (table.getReason() == TableFileCreationReason.COMPACTION
+                                && table.getColumnFamilyName().equals("default")) {
+                            beforeACompactionWrites.run();
+                        }
+                    }
+                };
+        database = new Database(path.resolve("rows"), memoryBytes, disk, false, listener);
+        rows = RocksRows.open(database, path, disk);
     }
 
     @AfterEach
     void close() {
+        beforeACompactionWrites = () -> {};
         rows.close();
+        listener.close();
     }
 
     /** A table that is renamed for deletion during the count still takes its room. */
     private long used() {
         try {
-            long bytes = 0;
+            long bytes = spareBytes();
             for (Path file : Disk.list(path.resolve("rows"))) {
                 bytes += Files.size(file);
             }
@@ -80,6 +98,19 @@ class TightDiskTest {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private long spareBytes() {
+        return path.resolve("spare").toFile().length();
+    }
+
+    /** Waits until the node has taken its spare room, and returns the bytes in use without that. */
+    private long usedOnceSettled() throws InterruptedException {
+        settle();
+        while (spareBytes() < tables().max().orElseThrow() / 3 * 4 + database.tuning.stageBytes) {
+            Thread.sleep(1);
+        }
+        return used() - spareBytes();
     }
 
     private long metric(String name) {
@@ -173,14 +204,7 @@ class TightDiskTest {
     void deletionsMakeRoomAfterAnotherProgramHasTakenIt(boolean duringACompaction) throws Exception {
         int count = 110_000;
         long before = fillAndTakeTheRoom(count, duringACompaction);
-        for (int tries = 1; duringACompaction && metric("rows_compactions_abandoned_total") == 0; tries++) {
-            assumeTrue(tries < 6, "each compaction ended before the node had looked at its disk");
-            // On new rows: several tries on a roomy disk merge them into one table, which no small room can rewrite.
-            rows.close();
-            path = Files.createDirectory(path.resolve("again"));
-            before = fillAndTakeTheRoom(count, true);
-        }
-        // How far the compaction got before the node was told is up to the test. What it wrote must go.
+        // What an abandoned compaction wrote must go.
         while (disk.freeBytes() < 8 * MIB) {
             Thread.sleep(1);
         }
@@ -199,21 +223,19 @@ class TightDiskTest {
         check(count / 8, count, -1);
     }
 
-    @KnownIssue("the bytes in use")
+    @Test
     void deletionsMakeRoomWhereTheLargestTableDoesNotFit() throws Exception {
         int count = 110_000;
         open(48 * MIB, 100_000 * MIB);
         write(0, count, 0);
-        settle();
-        long before = used();
-        capacity = before + tables().max().orElseThrow() * 3 / 4;
+        long before = usedOnceSettled();
+        capacity = used() + tables().max().orElseThrow() * 3 / 4;
 
         write(1, count, -1);
-        // With room for a table, this takes about a second.
-        long end = System.nanoTime() + Duration.ofSeconds(8).toNanos();
-        collectUntil(() -> used() < before / 3 || System.nanoTime() > end);
+        collectUntil(() -> used() < before / 3);
 
-        assertThat(used()).as("the bytes in use").isLessThan(before / 3);
+        assertThat(leastFree).isPositive();
+        check(1, count, -1);
     }
 
     /** Returns the bytes in use. */
@@ -224,8 +246,8 @@ class TightDiskTest {
             write(0, 1, 0);
         }
         overwriteInSixTables();
-        long before = used();
-        capacity = before + 22 * MIB;
+        long before = usedOnceSettled();
+        capacity = used() + 22 * MIB;
         if (duringACompaction) {
             takeTheRoomDuringACompaction();
         }
@@ -240,19 +262,31 @@ class TightDiskTest {
         }
     }
 
-    private void takeTheRoomDuringACompaction() {
+    /** The compaction is held at its first table until the node abandons it, so it can't end before the node has looked. */
+    private void takeTheRoomDuringACompaction() throws InterruptedException {
         long tight = capacity;
         capacity = 100_000 * MIB;
-        // The small families compact too, so the large compaction is known by its output.
-        while (metric("rows_level0_tables") > 1 && tableBytes() < metric("rows_table_file_bytes") + MIB) {
-            if (metric("rows_compactions_running") == 0) {
-                write(0, 1, 0);
-                rows.flush();
+        beforeACompactionWrites = new Runnable() {
+            @Override
+            public void run() {
+                capacity = tight;
+                while (beforeACompactionWrites == this && !isAbandoning()) {
+                    LockSupport.parkNanos(1_000_000);
+                }
+                beforeACompactionWrites = () -> {};
             }
+        };
+        while (metric("rows_level0_tables") < 8 && capacity != tight) {
+            write(0, 1, 0);
+            rows.flush();
         }
-        capacity = tight;
-        write(0, 1, 0);
-        rows.flush();
+        while (metric("rows_compactions_abandoned_total") == 0) {
+            Thread.sleep(1);
+        }
+    }
+
+    private boolean isAbandoning() {
+        return database.call(() -> database.rocks.getLongProperty("rocksdb.compaction-abort-count")) > 0;
     }
 
     @Test

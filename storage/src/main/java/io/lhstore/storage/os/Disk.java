@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -165,6 +166,16 @@ public class Disk {
             bytes.position(bytes.position() + file.write(piece(bytes), offset + bytes.position()));
         }
         return bytes.limit();
+    }
+
+    /** Takes the room between two offsets. A file system may store zeros in no space at all. */
+    public static void writeNoise(FileChannel file, long from, long to) throws IOException {
+        SplittableRandom random = new SplittableRandom();
+        byte[] noise = new byte[PIECE_BYTES];
+        for (long offset = from; offset < to; offset += noise.length) {
+            random.nextBytes(noise);
+            write(file, offset, ByteBuffer.wrap(noise, 0, (int) Math.min(noise.length, to - offset)));
+        }
     }
 
     /** The JDK copies a heap buffer through a direct one of the same size, which the thread then keeps. */

@@ -22,6 +22,9 @@ final class CompactionRoom {
     private static final long OUT_OF_REACH_BYTES = 1L << 50;
     private static final long MAX_PIECE_BYTES = 1 << 30;
 
+    /** A smaller table needs too little room to hold it back. */
+    private static final long SMALL_TABLE_BYTES = 4 << 20;
+
     /** Tables that wait to be deleted may take this share of the free space. More are deleted at once. */
     private static final int FREE_PER_UNDELETED = 8;
 
@@ -35,9 +38,12 @@ final class CompactionRoom {
     private final JobSizes sizes;
     private final Path folder;
     private final Disk disk;
+    private final SpareRoom spare;
     private final LongAdder pieces = new LongAdder();
     private final LongAdder abandoned = new LongAdder();
     private long backgroundErrors;
+    private long spareReviewedFor;
+    private long spareBytes;
 
     CompactionRoom(
             RocksDB rocks, List<ColumnFamilyHandle> families, Tuning tuning, JobSizes sizes, Path folder, Disk disk) {
@@ -46,6 +52,7 @@ final class CompactionRoom {
         this.sizes = sizes;
         this.folder = folder;
         this.disk = disk;
+        spare = new SpareRoom(folder.resolveSibling("spare"), disk);
         files = tuning.files;
         stageBytes = tuning.stageBytes;
     }
@@ -85,7 +92,7 @@ final class CompactionRoom {
     }
 
     /** For one thread. RocksDB counts each compaction that it refused for lack of room as an error. */
-    void compactRefusedInPieces() throws RocksDBException {
+    void compactRefusedInPieces() throws RocksDBException, IOException {
         long errors = rocks.getLongProperty("rocksdb.background-errors");
         boolean goesOn = errors > backgroundErrors;
         backgroundErrors = errors;
@@ -93,12 +100,31 @@ final class CompactionRoom {
             goesOn = false;
             for (ColumnFamilyHandle family : families) {
                 long room = Math.min(room(disk.freeBytes()) * 3 / 4, MAX_PIECE_BYTES);
-                if (new PiecewiseCompaction(rocks, family, room).step()) {
+                PiecewiseCompaction compaction = new PiecewiseCompaction(rocks, family, room);
+                if (compaction.step()) {
                     pieces.increment();
                     goesOn = true;
+                } else if (compaction.largestTableBytes() > room) {
+                    goesOn |= spare.release();
                 }
             }
         }
+    }
+
+    /** For the same thread. Holds what a piece of the largest table's size needs beyond the room of one flush. */
+    void holdSpareRoom() throws RocksDBException, IOException {
+        long tableBytes = rocks.getAggregatedLongProperty("rocksdb.live-sst-files-size");
+        // Listing the tables holds up RocksDB, so it is done only once they have changed.
+        if (tableBytes != spareReviewedFor) {
+            spareReviewedFor = tableBytes;
+            long largest = rocks.getLiveFilesMetaData().stream()
+                    .mapToLong(LiveFileMetaData::size)
+                    .max()
+                    .orElse(0);
+            long room = largest / 3 * 4 + 4;
+            spareBytes = largest < SMALL_TABLE_BYTES ? 0 : room + Math.min(room, stageBytes);
+        }
+        spare.hold(spareBytes);
     }
 
     Map<String, Long> metrics() {

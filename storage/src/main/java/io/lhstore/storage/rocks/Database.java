@@ -24,6 +24,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.StampedLock;
 import java.util.stream.IntStream;
+import org.rocksdb.AbstractEventListener;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
@@ -81,7 +82,8 @@ public final class Database {
     private boolean closed;
 
     @SuppressWarnings("FutureReturnValueIgnored") // The reviews go on until the closing, and do not fail.
-    public Database(Path folder, long memoryBytes, Disk disk, boolean create) throws IOException {
+    public Database(Path folder, long memoryBytes, Disk disk, boolean create, AbstractEventListener... listeners)
+            throws IOException {
         NativeLibrary.load(folder.resolveSibling("unpacked"));
         this.folder = folder;
         this.disk = disk;
@@ -99,7 +101,10 @@ public final class Database {
         List<ColumnFamilyHandle> families = new ArrayList<>();
         try {
             rocks = RocksDB.open(
-                    tuning.database.setCreateIfMissing(create).setCreateMissingColumnFamilies(create),
+                    tuning.database
+                            .setListeners(List.of(listeners))
+                            .setCreateIfMissing(create)
+                            .setCreateMissingColumnFamilies(create),
                     folder.toString(),
                     List.of(
                             new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuning.versions),
@@ -192,7 +197,8 @@ public final class Database {
     private void makeCompactionsFit() {
         try {
             room.compactRefusedInPieces();
-        } catch (RocksDBException | UncheckedIOException e) {
+            room.holdSpareRoom();
+        } catch (RocksDBException | IOException | UncheckedIOException e) {
             // As when RocksDB has taken the same tables. A failure that matters also fails writes.
             LOG.debug("A step of compaction is put off", e);
         }

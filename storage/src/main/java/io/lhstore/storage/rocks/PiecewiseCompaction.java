@@ -63,6 +63,14 @@ final class PiecewiseCompaction {
         return true;
     }
 
+    long largestTableBytes() {
+        return levels.stream()
+                .flatMap(level -> level.files().stream())
+                .mapToLong(SstFileMetaData::size)
+                .max()
+                .orElse(0);
+    }
+
     /** Each of its tables has all keys, so the oldest go into the whole next level, or into an empty one above that. */
     private @Nullable Step outOfLevel0(LevelMetaData next) {
         List<SstFileMetaData> oldestFirst = levels.getFirst().files().reversed();

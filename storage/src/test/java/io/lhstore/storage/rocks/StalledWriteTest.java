@@ -26,15 +26,18 @@ class StalledWriteTest {
     @TempDir
     Path path;
 
+    private Disk disk;
     private Database database;
 
     @BeforeEach
     void create() throws IOException {
-        database = new Database(path.resolve("rows"), TestFolder.MEMORY_BYTES, new Disk(path), true);
+        disk = new Disk(path);
+        database = new Database(path.resolve("rows"), TestFolder.MEMORY_BYTES, disk, true);
     }
 
     @AfterEach
     void close() {
+        disk.stopWaiting();
         database.rocks.cancelAllBackgroundWork(false);
         database.close(() -> {});
     }
