@@ -6,10 +6,10 @@
 
 **Cause.** The lock was held across the listener.
 
-**Fix.** A queue's folds still take turns, but a turn passes on after 2 s. Removing the turns lost, by reasoning: in a backlog all but one fold of a
+**Fix.** A queue's folds still take turns, but a turn passes on after 5 s. Removing the turns lost, by reasoning: in a backlog all but one fold of a
 queue would be wasted.
 
 **Test.** `StuckRunsTest.aListenerThatHangsHoldsUpNoLaterFoldOfItsQueue` failed without the fix. The script counts all additions once the hung run has
 passed its deadline.
 
-**Cost.** Folds that take over 2 s may conflict with the next.
+**Cost.** Folds that take over 5 s may conflict with the next.

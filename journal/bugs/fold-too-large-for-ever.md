@@ -6,7 +6,7 @@
 
 **Cause.** A fold always took 5,000 keys, and whole records of up to 64 KiB.
 
-**Fix.** The worker's folds halve after a `LimitExceededException`, and grow by one key after each success. A fold may take part of a record, and
+**Fix.** A slot's folds halve after a `LimitExceededException`. A fold may take part of a record, and
 writes the rest back.
 
 **Test.** `StuckRunsTest.aFoldThatIsTooLargeForATransactionIsMadeSmallerThoughItIsOneRecord` timed out without the fix. The script now exits 0.

@@ -6,7 +6,7 @@
 
 **Cause.** Any positive size passed.
 
-**Fix.** The commands refuse a size below 16 KiB, and so does a node that is asked to configure one. A founding through the Java API is not checked:
+**Fix.** The commands refuse a size below 16 KiB, and so does a node that is asked to configure one. A founding through the Java API or an older command is not checked, as a tester noted:
 the simulator founds with less.
 
 **Test.** A case of `UsageTest` failed without the fix. The script now exits 0.

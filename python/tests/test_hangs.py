@@ -127,6 +127,21 @@ threading.Thread(target=work).start()
     assert output_of(program) == "None\n"
 
 
+def test_a_store_connects_where_no_thread_can_be_started(monkeypatch):
+    """As in Python 3.12.0 to 3.12.2, once the main thread has returned."""
+    node = FakeNode()
+    start = threading.Thread.start
+
+    def refuse_the_clients(thread):
+        if thread.name == "lhstore-names":
+            raise RuntimeError("can't create new thread at interpreter shutdown")
+        start(thread)
+
+    monkeypatch.setattr(threading.Thread, "start", refuse_the_clients)
+    with lhstore.connect(node.address, timeout=20) as store, store.snapshot() as snapshot:
+        assert snapshot.get("row") is None
+
+
 @pytest.mark.parametrize("closes_the_store", [False, True])
 def test_the_collector_may_close_things_on_the_stores_own_thread(closes_the_store):
     store = lhstore.connect(FakeNode().address)

@@ -25,7 +25,11 @@ class Names:
                     found.set_exception(e)
 
         # Not in asyncio's pool, which closes when the main thread returns, and in which a hung lookup delays the exit.
-        threading.Thread(target=resolve, name="lhstore-names", daemon=True).start()
+        try:
+            threading.Thread(target=resolve, name="lhstore-names", daemon=True).start()
+        except RuntimeError:
+            # Python 3.12.0 to 3.12.2 start none by then.
+            resolve()
         addresses = await asyncio.wrap_future(found)
         return sorted(addresses, key=lambda address: self._failed_at.get(address, 0))
 

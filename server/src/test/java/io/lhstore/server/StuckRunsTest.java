@@ -6,6 +6,8 @@ import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.recipes.Combiner;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Limits;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -161,6 +163,67 @@ class StuckRunsTest {
         try (Snapshot snapshot = store.snapshot()) {
             amounts.forEach(
                     (key, amount) -> assertThat(combiner.get(snapshot, key)).isEqualTo(amount));
+        }
+    }
+
+    @Test
+    void aKeyThatBreaksALimitShrinksNoOtherFold() throws Exception {
+        Combiner combiner = new Combiner(store, "poisoned", 1);
+        combiner.define();
+        Key bad = Key.of("bad");
+        Semaphore failures = new Semaphore(0);
+        CompletableFuture<Integer> firstSound = new CompletableFuture<>();
+        add(combiner, Map.of(bad, 1L));
+
+        try (var worker = combiner.run(1, (tx, changes) -> {
+            if (changes.getFirst().key().equals(bad)) {
+                failures.release();
+                tx.put(bad, new byte[Limits.VALUE_BYTES + 1]);
+            }
+            firstSound.complete(changes.size());
+        })) {
+            assertThat(failures.tryAcquire(2, PATIENCE.toSeconds(), TimeUnit.SECONDS))
+                    .isTrue();
+            Thread.sleep(1100);
+            add(
+                    combiner,
+                    IntStream.range(0, 100).boxed().collect(Collectors.toMap(i -> Key.of("sound " + i), _ -> 1L)));
+
+            assertThat(firstSound).succeedsWithin(PATIENCE).isEqualTo(100);
+        }
+    }
+
+    @Test
+    void aQueueWhoseFoldsAllHangLeavesPlacesToTheOthers() throws Exception {
+        Combiner combiner = new Combiner(store, "stuck", 2);
+        combiner.define();
+        Map<Long, Key> byQueue = IntStream.range(0, 20)
+                .mapToObj(i -> Key.of("key " + i))
+                .collect(Collectors.toMap(key -> Keys.hash(key.encoded()) & 1, key -> key, (first, _) -> first));
+        for (int slot = 0; slot < 4; slot++) {
+            add(combiner, Map.of(byQueue.get(0L), 1L));
+            Thread.sleep(1100);
+        }
+        Semaphore hung = new Semaphore(0);
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        CompletableFuture<Void> other = new CompletableFuture<>();
+
+        try (var worker = combiner.run(3, (tx, changes) -> {
+            if (changes.getFirst().key().equals(byQueue.get(0L))) {
+                hung.release();
+                released.join();
+            }
+            other.complete(null);
+        })) {
+            try {
+                assertThat(hung.tryAcquire(PATIENCE.toSeconds(), TimeUnit.SECONDS))
+                        .isTrue();
+                add(combiner, Map.of(byQueue.get(1L), 1L));
+
+                assertThat(other).succeedsWithin(PATIENCE);
+            } finally {
+                released.complete(null);
+            }
         }
     }
 

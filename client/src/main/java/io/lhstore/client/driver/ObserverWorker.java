@@ -78,10 +78,6 @@ final class ObserverWorker implements Observers.Worker {
         return Key.decode(Notices.subject(notice));
     }
 
-    private static long nowMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
-    }
-
     private final class Run {
         /** With whether it was in time. */
         final CompletableFuture<Boolean> ended = new CompletableFuture<>();
@@ -102,7 +98,7 @@ final class ObserverWorker implements Observers.Worker {
 
         void begin() {
             try {
-                if (!Notices.isPage(notice) && !strays.mayRun(subject(notice), nowMillis())) {
+                if (!Notices.isPage(notice) && !strays.mayRun(subject(notice))) {
                     throw new UnavailableException("its earlier runs passed their deadline, and have not returned");
                 }
                 Threads.RUNS.execute(handOver);
@@ -130,7 +126,7 @@ final class ObserverWorker implements Observers.Worker {
             if (open != null) {
                 open.rollback();
                 if (!Notices.isPage(notice)) {
-                    strays.add(subject(notice), nowMillis());
+                    strays.add(subject(notice));
                     returned.thenRun(() -> strays.remove(subject(notice)));
                 }
             }

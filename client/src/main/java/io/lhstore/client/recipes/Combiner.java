@@ -23,10 +23,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -55,8 +52,8 @@ public final class Combiner {
     private static final int RECORD_BYTES = 64 << 10;
     private static final int KEYS_PER_FOLD = 5000;
 
-    /** A fold that takes longer no longer keeps the next of its queue waiting. Conflicts keep the two right. */
-    private static final int TURN_SECONDS = 2;
+    /** Other workers may finish the slots that this one has halved. */
+    private static final int SIZES_KEPT = 100_000;
 
     private static final AtomicLong RECORDS = new AtomicLong();
 
@@ -146,38 +143,31 @@ public final class Combiner {
 
     /** Folds until the worker is closed, and tells the listener. If that throws, the fold is tried again later. */
     public Observers.Worker run(int concurrency, Listener listener) {
-        Map<Key, CompletableFuture<@Nullable Void>> lastTurns = new ConcurrentHashMap<>();
-        AtomicInteger size = new AtomicInteger(KEYS_PER_FOLD);
+        FoldTurns turns = new FoldTurns();
+        Map<Key, Integer> sizes = new ConcurrentHashMap<>();
         return store.observers().run(name, concurrency, (transaction, slot) -> {
             // A backfill or a trigger may name any key.
-            if (!name.equals(CombinerQueues.ownerOf(slot.row()))) {
-                return;
-            }
-            // Two slots of a queue share their busiest keys, so of two folds at once, one would be wasted.
-            CompletableFuture<@Nullable Void> turn = new CompletableFuture<>();
-            CompletableFuture<@Nullable Void> before = lastTurns.put(Key.of(slot.row()), turn);
-            if (before != null) {
-                before.join();
-            }
-            var unused = turn.completeOnTimeout(null, TURN_SECONDS, TimeUnit.SECONDS);
-            try {
-                foldAndCommit(transaction, slot, listener, size);
-            } finally {
-                turn.complete(null);
+            if (name.equals(CombinerQueues.ownerOf(slot.row()))) {
+                turns.take(Key.of(slot.row()), () -> fold(transaction, slot, listener, sizes));
             }
         });
     }
 
-    /** What the listener writes is unknown beforehand, so folds halve after one that was too large, and slowly grow back. */
-    private void foldAndCommit(Transaction transaction, Key slot, Listener listener, AtomicInteger size) {
+    /** What the listener writes is unknown beforehand, so a slot's folds halve after one that was too large. */
+    private void fold(Transaction transaction, Key slot, Listener listener, Map<Key, Integer> sizes) {
         Map<Key, BigInteger> sums = new LinkedHashMap<>();
         try {
-            dequeue(transaction, slot, size.get(), sums);
+            boolean more = dequeue(transaction, slot, sizes.getOrDefault(slot, KEYS_PER_FOLD), sums);
             apply(transaction, sums, listener);
             transaction.commit();
-            size.updateAndGet(keys -> Math.min(keys + 1, KEYS_PER_FOLD));
+            if (!more) {
+                sizes.remove(slot);
+            }
         } catch (LimitExceededException e) {
-            size.accumulateAndGet(Math.max(1, sums.size() / 2), Math::min);
+            if (sizes.size() >= SIZES_KEPT) {
+                sizes.clear();
+            }
+            sizes.put(slot, Math.max(1, sums.size() / 2));
             throw e;
         }
     }
@@ -200,8 +190,8 @@ public final class Combiner {
         return key;
     }
 
-    /** Sums up the slot's additions to at most that many keys, and leaves the rest for another run. */
-    private void dequeue(Transaction transaction, Key slot, int most, Map<Key, BigInteger> sums) {
+    /** Sums up the slot's additions to at most that many keys, and says whether it left any for another run. */
+    private boolean dequeue(Transaction transaction, Key slot, int most, Map<Key, BigInteger> sums) {
         Iterator<Entry> records = transaction.list(slot.row(), slot.column()).iterator();
         ByteBuffer bytes = ByteBuffer.allocate(0);
         for (int read = 0; read < most && sums.size() < most && records.hasNext(); read++) {
@@ -216,9 +206,11 @@ public final class Combiner {
                 transaction.delete(record.key());
             }
         }
-        if (bytes.hasRemaining() || records.hasNext()) {
+        boolean more = bytes.hasRemaining() || records.hasNext();
+        if (more) {
             transaction.trigger(name, slot);
         }
+        return more;
     }
 
     private static void apply(Transaction transaction, Map<Key, BigInteger> sums, Listener listener) {
