@@ -75,6 +75,8 @@ final class LossCheck {
     private final Map<Asked, Request> asked = new HashMap<>();
     private final NavigableMap<Long, Transaction> transactions = new TreeMap<>();
     private final List<Read> reads = new ArrayList<>();
+    private final List<ScannedPage> scanned = new ArrayList<>();
+    private final CleanedVersions cleaned = new CleanedVersions();
     private final Map<Long, RecoveryPlan> plans = new LinkedHashMap<>();
 
     private final Set<Listing> listings = new LinkedHashSet<>();
@@ -85,8 +87,12 @@ final class LossCheck {
     /** By key and commit timestamp. */
     private final Map<ByteString, NavigableMap<Long, RowChange.Version>> kept = new LinkedHashMap<>();
 
+    /** By key, in lost buckets: the versions that either the loss or clean-up has taken. */
+    private final Map<ByteString, List<RowChange.Version>> obsolete = new HashMap<>();
+
     LossCheck(Cluster cluster) {
         this.cluster = cluster;
+        cluster.watchRows(cleaned::written);
         cluster.wires.tap(this::watch);
     }
 
@@ -118,7 +124,7 @@ final class LossCheck {
 
     private void asks(Port client, Request request) {
         boolean decides = request.hasCommit() && !request.getCommit().getSecondary();
-        if (request.hasGet() || request.hasCheck() || request.hasCoordinate() || decides) {
+        if (request.hasGet() || request.hasScan() || request.hasCheck() || request.hasCoordinate() || decides) {
             asked.put(new Asked(client.number(), request.getId()), request);
         }
         if (request.hasPrewrite()) {
@@ -147,6 +153,10 @@ final class LossCheck {
         Request request = asked.get(new Asked(client.number(), response.getId()));
         if (request == null) {
             return;
+        } else if (request.hasScan()) {
+            if (response.getCode() == Response.Code.OK) {
+                scanned.add(new ScannedPage(request, response, generation));
+            }
         } else if (request.getCoordinate().hasRead()) {
             for (int i = 0; i < response.getCoordinated().getFoundCount(); i++) {
                 Coordinated.Found found = response.getCoordinated().getFound(i);
@@ -171,13 +181,18 @@ final class LossCheck {
         return transactions.computeIfAbsent(request.getTimestamp(), Transaction::new);
     }
 
-    /** The cluster must be at rest. Returns false if clean-up has removed versions, which leaves nothing to compare with. */
-    boolean check(Restorer restorer) {
-        if (transactions.isEmpty()
-                || cluster.running().stream()
-                        .anyMatch(host -> host.inspect().getSafePoint() > transactions.firstKey())) {
-            return false;
-        }
+    /**
+     * The cluster must be at rest. Returns whether {@link #versions} is all that the recoveries left, which it is not
+     * after a clean-up.
+     *
+     * @param swept the keys that nodes may have written by themselves
+     */
+    boolean check(Restorer restorer, Predicate<ByteString> swept) {
+        Predicate<ByteString> checked = key -> !isPage(key) && !swept.test(key);
+        long safePoint = cluster.running().stream()
+                .mapToLong(host -> host.inspect().getSafePoint())
+                .max()
+                .orElseThrow();
         for (int bucket = 0; bucket < cluster.layout.bucketLimit(); bucket++) {
             Placement placement = cluster.layout.placement(bucket);
             if (placement != null) {
@@ -188,17 +203,44 @@ final class LossCheck {
                         .forEach(this::keep);
             }
         }
+        cleaned.keys().stream().filter(checked).forEach(key -> recall(key, safePoint, restorer));
         kept.forEach((key, versions) -> {
-            if (!isPage(key)) {
+            if (checked.test(key)) {
                 checkVersions(versions, restorer);
             }
         });
         checkRestores(restorer.opened());
         plans.values().forEach(plan -> listOf(plan).forEach(this::checkListed));
-        transactions.values().forEach(this::checkWrites);
-        reads.stream().filter(read -> !isPage(read.key)).forEach(read -> checkRead(read, restorer));
+        transactions.values().forEach(writer -> checkWrites(writer, checked));
+        for (ScannedPage page : scanned) {
+            long snapshot = page.request().getTimestamp();
+            page.reads(kept.keySet())
+                    .forEach((key, value) -> reads.add(new Read(key, snapshot, value, page.generation())));
+        }
+        reads.stream().filter(read -> checked.test(read.key)).forEach(read -> checkRead(read, restorer));
         cluster.world.count("reads checked across a recovery", reads.size());
-        return true;
+        cluster.world.count("pages checked across a recovery", scanned.size());
+        boolean whole = transactions.isEmpty() || safePoint <= transactions.firstKey();
+        cluster.world.count("recoveries checked after a clean-up", whole ? 0 : 1);
+        return whole;
+    }
+
+    /** A bucket that was never lost has had every version that one of its replicas stored. */
+    private void recall(ByteString key, long safePoint, Restorer restorer) {
+        List<RowChange.Version> gone = cleaned.of(key, versions(key), safePoint);
+        if (isLost(key)) {
+            obsolete.put(key, gone);
+        } else {
+            // What an abandoned restore had loaded was never to be seen.
+            gone.stream()
+                    .filter(version -> !restorer.hasSaved(key, version.value())
+                            || restorer.opened().stream().anyMatch(job -> job.timestamp() == version.commit()))
+                    .forEach(this::keep);
+        }
+    }
+
+    private boolean isObsolete(ByteString key, Predicate<RowChange.Version> which) {
+        return obsolete.getOrDefault(key, List.of()).stream().anyMatch(which);
     }
 
     /** Buckets write their shelves and ledgers by themselves. */
@@ -213,7 +255,9 @@ final class LossCheck {
                 boolean replaced = isLost(key)
                         && jobs.stream().anyMatch(later -> later.timestamp() > job.timestamp() && later.covers(key));
                 Violation.unless(
-                        replaced || hasVersion(key, job.timestamp()),
+                        replaced
+                                || hasVersion(key, job.timestamp())
+                                || isObsolete(key, version -> version.commit() == job.timestamp()),
                         () -> "the restore at " + job.timestamp() + " lacks " + FrameText.key(key));
                 cluster.world.count("restored keys checked across a recovery", 1);
             }
@@ -255,11 +299,12 @@ final class LossCheck {
         }
     }
 
-    private void checkWrites(Transaction writer) {
+    private void checkWrites(Transaction writer, Predicate<ByteString> checked) {
         List<ByteString> missing = writer.writes.keySet().stream()
-                .filter(key -> !isKept(writer, key))
+                .filter(checked)
+                .filter(key -> !isKept(writer, key) && !isObsolete(key, version -> version.start() == writer.start))
                 .toList();
-        boolean torn = missing.size() < writer.writes.size();
+        boolean torn = writer.writes.keySet().stream().anyMatch(key -> isKept(writer, key));
         // It is rolled back as a whole only if its decision was in doubt.
         boolean listed =
                 !torn && rollbacksOf(writer, _ -> true).anyMatch(stranded -> isInDoubt(writer, stranded.getPrimary()));
@@ -298,6 +343,12 @@ final class LossCheck {
             return;
         }
         long dueCommit = due == null ? 0 : due.getKey();
+        if (isObsolete(
+                read.key,
+                version ->
+                        version.commit() < read.snapshot && read.value.equals(Optional.ofNullable(version.value())))) {
+            return;
+        }
         List<Transaction> lostWriters = transactions.subMap(dueCommit, read.snapshot).values().stream()
                 .filter(writer -> (writer.commit != 0 ? writer.commit < read.snapshot : writer.handedOver)
                         && !writer.aborted

@@ -3,6 +3,7 @@ package io.lhstore.simulator;
 import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 
+import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
@@ -111,6 +112,8 @@ public final class Simulation {
             playDisaster(workload, nemesis);
             return;
         }
+        Optional<LossCheck> losses =
+                scenario.faults().contains(Fault.EMPTY_DISKS) ? Optional.of(new LossCheck(cluster)) : Optional.empty();
         workload.start();
         Restorer restorer = workload.restorer();
         Optional<Observing> observing = observe(restorer);
@@ -145,6 +148,9 @@ public final class Simulation {
             world.count("runs that lost a majority", 1);
             recover(restorer);
             sweeping.ifPresent(Sweeping::awaitEnd);
+            auditLosses(workload, observing);
+            losses.orElseThrow()
+                    .check(restorer, key -> sweeping.isPresent() && (Sweeping.owns(key) || Notices.isInternal(key)));
             cluster.hosts().forEach(Host::retire);
             return;
         }
@@ -200,14 +206,26 @@ public final class Simulation {
         world.await(PATIENCE, restorer::unfinished);
         world.await(PATIENCE, workload::unfinished);
         serveAgain(new Rescuer(cluster), restorer);
-        observing.ifPresent(Observing::hire);
-        observing.ifPresent(Observing::awaitIdle);
-        world.run(SECOND);
-        awaitRest();
-        if (losses.check(restorer)) {
+        auditLosses(workload, observing);
+        if (losses.check(restorer, _ -> false)) {
             observing.ifPresent(observers -> observers.checkAfter(losses));
         }
         cluster.hosts().forEach(Host::retire);
+    }
+
+    /** Leaves the cluster at rest for {@link LossCheck}, which also judges what the audit reads. */
+    private void auditLosses(Workload workload, Optional<Observing> observing) {
+        observing.ifPresent(Observing::hire);
+        observing.ifPresent(Observing::awaitIdle);
+        world.run(SECOND);
+        // Before the audit, which would resolve the locks that it met.
+        awaitRest();
+        workload.expectLosses();
+        workload.audit();
+        world.await(PATIENCE, workload::unfinished);
+        observing.ifPresent(Observing::awaitIdle);
+        world.run(SECOND);
+        awaitRest();
     }
 
     private Optional<Observing> observe(Restorer restorer) {
