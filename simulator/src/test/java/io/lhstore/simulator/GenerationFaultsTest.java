@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.UnavailableException;
+import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lineages;
@@ -66,6 +67,19 @@ class GenerationFaultsTest extends Script {
         host.crash();
         host.start();
         assertThat(lineageOf(host)).isEqualTo(lineage);
+        reconnect.run();
+    }
+
+    @Test
+    void soANodeWhoseLogHangsDoesNotConfirmIt() {
+        start(3, 1);
+        Host host = cluster.host(2);
+        Runnable reconnect = isolate(host.port());
+        host.hang(List.of(Lane.LOG));
+        Lineage lineage = Lineages.extend(lineageOf(host), 77, List.of(), 3);
+        assertThat(await(ask(host, adopt(lineage))).getCode()).isEqualTo(Code.RETRY);
+        host.crash();
+        host.start();
         reconnect.run();
     }
 

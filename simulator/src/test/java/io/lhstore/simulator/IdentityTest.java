@@ -197,6 +197,28 @@ class IdentityTest {
     }
 
     @Test
+    void aFounderThatIsCutOffBeforeItsMembersAreBoundFoundsNothing() {
+        IntStream.rangeClosed(1, 5).forEach(node -> startEmpty(node));
+        List<Wires.Cut> cuts = new ArrayList<>();
+        wires.tap((from, to, frame) -> {
+            if (cuts.isEmpty()
+                    && frame.getPeerList().stream()
+                            .anyMatch(peer -> peer.getPledgeRequest().getBinding())) {
+                cuts.add(wires.cut(ports(1, 2), ports(3, 4, 5), false));
+            }
+            return frame;
+        });
+        init(8, 1, 2, 3, 4, 5);
+        world.run(20 * SECOND);
+        init(7, 3, 4, 5);
+        world.run(10 * SECOND);
+        cuts.getFirst().repair();
+        world.run(10 * SECOND);
+        assertThat(inits).isEqualTo(Map.of(8L, Code.INVALID, 7L, Code.OK));
+        assertThat(clusters()).containsExactly(0L, 0L, 7L, 7L, 7L);
+    }
+
+    @Test
     void initsAtOnceAtOneNodeMakeOneCluster() {
         IntStream.rangeClosed(1, 3).forEach(node -> startEmpty(node));
         LongStream.of(9, 7, 8).forEach(cluster -> init(cluster, 1, 2, 3));

@@ -206,6 +206,32 @@ class OrderFaultsTest extends Script {
         assertThat(deliver(shorten).getParameters().getRetentionMillis()).isEqualTo(retentionMillis);
     }
 
+    @Test
+    void theOrderAboutOneThingGoesByNoClock() {
+        Request drain = withFarDeadline(timedOut(AdminRequest.newBuilder().setDrain(4)));
+        give(AdminRequest.newBuilder().setUndrain(4));
+        deliver(drain);
+        assertThat(cluster.layout.member(4).getState()).isEqualTo(Member.State.UP);
+    }
+
+    @Test
+    void aDeadlineByOneLeadersClockIsNotReadByTheNextOnes() {
+        Request shorten = withFarDeadline(timedOut(configure(2000, 0)));
+        Host leader = leader(Groups.CONTROL);
+        leader.crash();
+        seconds(5);
+        leader.start();
+
+        assertThat(deliver(shorten).getParameters().getRetentionMillis()).isEqualTo(retentionMillis);
+    }
+
+    /** As if the clock that reads it were far behind. */
+    private static Request withFarDeadline(Request order) {
+        Request.Builder changed = order.toBuilder();
+        changed.getAdminBuilder().getStampBuilder().getUntilBuilder().setMillis(Long.MAX_VALUE);
+        return changed.build();
+    }
+
     private CompletableFuture<Response> begin(AdminRequest.Builder order, long millis) {
         return on(someone, () -> new Orders(someone.engine, millis).give(order.build(), ids))
                 .thenApply(Orders.Answer::response);

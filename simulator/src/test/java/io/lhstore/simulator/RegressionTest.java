@@ -125,6 +125,32 @@ class RegressionTest extends Script {
     }
 
     @Test
+    void aNodeThatOnlyWaitedForLostOnesStaysInTheMovesNextTarget() {
+        controlNodes = 3;
+        start(5, 1);
+        Table.Builder table = cluster.layout.since(0).toBuilder();
+        table.getPlacementsBuilderList().stream()
+                .filter(placement -> placement.getGroup() == 0)
+                .forEach(bucket ->
+                        bucket.clearReplicas().addAllReplicas(List.of(4, 6)).addAllTarget(List.of(5, 6, 8)));
+        List.of(6, 7, 8).forEach(node -> table.getMembersBuilder(node - 1).setState(Member.State.DOWN).setLost(true));
+        Layout layout = new Layout();
+        layout.apply(table.build());
+        Controller controller = new Controller(layout, settings, new Random(1), 0);
+        long patience = settings.get(Setting.MOVE_PATIENCE_MILLIS);
+        for (long now = 0; now < 2.5 * patience; now += 100) {
+            // The node that completes the target comes only once the move is overdue.
+            for (int node : now < 1.5 * patience ? List.of(1, 2, 3, 4, 5) : List.of(1, 2, 3, 4, 5, 7)) {
+                controller.onReport(
+                        Report.newBuilder().setMember(layout.member(node)).build(), now);
+            }
+            Optional.ofNullable(controller.nextChange(now)).ifPresent(layout::apply);
+        }
+
+        assertThat(layout.placement(0).getTargetList()).containsExactlyInAnyOrder(4, 5, 7);
+    }
+
+    @Test
     void anEmptyNodeThatADrainCountsOnIsNotDrainedToo() {
         start(3, 1);
         Controller controller = new Controller(cluster.layout, settings, new Random(1), 0);
