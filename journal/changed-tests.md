@@ -67,3 +67,5 @@ A model that had not made the change read each of these.
 | The worker of `chaos` | A snapshot lingers for up to 9 s and not 6, and may not be too old. | Stricter. |
 | `KeyHistory`, `MemoryRows`, `ObserverCheck`, `SweepCheck`, `Recorded` | The model follows the real rows, under one contract test. Tallies are left to `SweepCheck`. | Stricter. |
 | `OrderFaultsTest`, orders that timed out | Unchanged, but an order's new deadline now refuses them first. | They had become weaker: none noticed a late order that follows a later one about the same thing. A new case does, with the plant `order-follows-later-one`. |
+| `FindingsTest` | Two tests of open bugs are gone, since the list now has pages. `LongRecoveryListTest` demands the same of a whole recovery. | As strict. |
+| `LostNodesIssuesTest`, `HotRowsTest`, `LinkFaultsTest`, `LossCheck` (the list's pages), `ValueCleanerTest` | They lost marks, gained cases or follow new interfaces. A node with dead addresses must now end, and say why. | As strict, or stricter. |

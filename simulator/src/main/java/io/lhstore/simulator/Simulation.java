@@ -224,6 +224,8 @@ public final class Simulation {
         workload.audit();
         world.await(PATIENCE, workload::unfinished);
         observing.ifPresent(Observing::awaitIdle);
+        // The commits of its secondaries linger, and reach the rows only after their locks are gone.
+        awaitRest();
         world.run(SECOND);
         awaitRest();
     }
