@@ -27,7 +27,12 @@ final class CleanedVersions {
     /** The versions before those that are left which no snapshot from the safe point on needs. */
     List<Version> of(ByteString key, NavigableMap<Long, Version> left, long safePoint) {
         long oldestLeft = left.isEmpty() ? Long.MAX_VALUE : left.firstKey();
-        return stored.get(key).headMap(Math.min(oldestLeft, safePoint), false).descendingMap().values().stream()
+        return stored
+                .getOrDefault(key, new TreeMap<>())
+                .headMap(Math.min(oldestLeft, safePoint), false)
+                .descendingMap()
+                .values()
+                .stream()
                 .dropWhile(version -> oldestLeft >= safePoint && version.value() != null)
                 .toList();
     }

@@ -133,7 +133,10 @@ class RegressionTest extends Script {
                 .filter(placement -> placement.getGroup() == 0)
                 .forEach(bucket ->
                         bucket.clearReplicas().addAllReplicas(List.of(4, 6)).addAllTarget(List.of(5, 6, 8)));
-        List.of(6, 7, 8).forEach(node -> table.getMembersBuilder(node - 1).setState(Member.State.DOWN).setLost(true));
+        List.of(6, 7, 8)
+                .forEach(node -> table.getMembersBuilder(node - 1)
+                        .setState(Member.State.DOWN)
+                        .setLost(true));
         Layout layout = new Layout();
         layout.apply(table.build());
         Controller controller = new Controller(layout, settings, new Random(1), 0);
