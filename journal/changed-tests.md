@@ -70,3 +70,5 @@ A model that had not made the change read each of these.
 | `FindingsTest` | Two tests of open bugs are gone, since the list now has pages. `LongRecoveryListTest` demands the same of a whole recovery. | As strict. |
 | `LostNodesIssuesTest`, `HotRowsTest`, `LinkFaultsTest`, `LossCheck` (the list's pages), `ValueCleanerTest` | They lost marks, gained cases or follow new interfaces. A node with dead addresses must now end, and say why. | As strict, or stricter. |
 | `HeadroomTest`, a saturated machine | It failed at 0.909 against 0.9 after an unrelated message changed the run's course. It judged one window of 2 s. In eight other worlds, such windows passed 0.9 in 3 of 40 cases, both before and after. Now one window of the first 12 s must be below 0.9, and so must the next 10 s as a whole. | The old one was wrong. The limit is the same and holds for longer, but no longer for that one window. It fails if no leaders are taken off an overloaded node. Changed by its reviewer, and not yet read by another. |
+| `TightDiskTest`, deletions | The compaction is held until the node abandons it, so the retries and the skip are gone. The room is taken only once the node has its spare file, which counts as used. | Stricter: no skip, and the largest table's case must pass with the disk never full. A disk that was too tight from the start for the spare file is not among these cases. |
+| `LostSweepsFaultsTest`, `StuckRunsTest`, `test_hangs.py` | They gained cases. | Stricter. |
