@@ -14,3 +14,6 @@ So each waits for the other. The test confirms the conditions; no native stack w
 Without the fix the write had not ended after 40 s. `FullDiskTest` now ends.
 
 **Cost.** A stalled write looks again each millisecond. While RocksDB slows writes, as from 30 tables in level 0, they get about half of its rate, by arithmetic. Not measured.
+
+`FullDiskTest.flushesGoOnWhereACompactionWouldNotFit` still fails, at its check that a compaction is pending. Its metrics show that jobs shrink until they fit, so it misses the state that it is for.
+`ShortOfRoomTest.flushesGoOnWhileNoCompactionFits` covers that state on a disk that only says it is full.

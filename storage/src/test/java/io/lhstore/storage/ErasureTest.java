@@ -279,10 +279,22 @@ class ErasureTest {
         assertThat(rows.read(alive.key(), Long.MAX_VALUE)).isEqualTo(alive);
     }
 
+    /** Nodes refuse such a commit, but the folder of an earlier release may have one. */
     @KnownIssue("the files with the deleted value")
     void aCommitTimestampFarInTheFutureKeepsNoOtherKeysValue() throws Exception {
         rows.write(0, List.of(new Version(key("far", ""), time, 1L << 61, noise(SMALL))));
         assertErasedInADay(writeAndDelete());
+    }
+
+    /** The copy's versions get stamps above the node's newest, which a snapshot keeps the safe point from passing. */
+    @KnownIssue("the files with the deleted value")
+    void aCopyThatArrivesUnderAHoldKeepsOnlyWhatThatCanRead() throws Exception {
+        ByteString secret = noise(SMALL);
+        releaseAll();
+        write(key("own", ""), noise(SMALL));
+        rows.write(0, List.of(new Version(key("moved", ""), 1, 2, secret), new Version(key("moved", ""), 3, 4, null)));
+        rows.flush();
+        assertErasedInADay(secret);
     }
 
     @Test

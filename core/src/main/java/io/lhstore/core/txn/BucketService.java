@@ -32,6 +32,7 @@ public final class BucketService implements Service {
     private final Scans scans;
     private final Prewrites prewrites;
     private final Primaries primaries;
+    private final CommitCheck commits;
     private final Restoring restoring;
     private final Loads loads;
     private final Resolver resolver;
@@ -60,6 +61,7 @@ public final class BucketService implements Service {
         resolver = new Resolver(tenure, cells);
         prewrites = new Prewrites(tenure, cells, lease, marks, jobs, resolver, gate);
         primaries = new Primaries(tenure, cells);
+        commits = new CommitCheck(tenure, shared.oracle);
         sweep = context.every(Setting.LOCK_PATIENCE_MILLIS);
     }
 
@@ -75,6 +77,9 @@ public final class BucketService implements Service {
         }
         if (Operation.of(request).stage() == Operation.Stage.READ && !isNoted.test(request.getTimestamp())) {
             serveAfterSync(call);
+            return;
+        }
+        if (request.hasCommit() && commits.putsOff(call, () -> serve(call))) {
             return;
         }
         switch (request.getOperationCase()) {

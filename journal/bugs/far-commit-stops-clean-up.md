@@ -1,0 +1,14 @@
+# One far commit timestamp stops clean-up
+
+**Found by** a model, by reading.
+
+**How it showed.** After one version with a commit timestamp of 2^61, another key's deleted value was still in a table a day later.
+
+**Cause.** A node's stamps only rise, and none is below its version's commit. So all later writes waited for the safe point to pass that one. A bucket took any commit timestamp above the start.
+
+**Fix.** `CommitCheck` refuses a commit, primary or secondary, that is over ten minutes ahead of the oracle. It asks the oracle only if the timestamp is that far ahead of both its last answer and the node's clock.
+A version that an earlier release accepted still has the effect, and `ErasureTest` keeps that as an expected failure. To cap the stamps instead would let compactions drop the version before it, which reads still need.
+
+**Test.** `FarCommitTest`. Without the fix both kinds of commit were answered with OK.
+
+**Cost.** Two comparisons for each commit, and one question after the oracle has jumped. Not measured. A false timestamp within the margin holds clean-up back for up to ten minutes.
