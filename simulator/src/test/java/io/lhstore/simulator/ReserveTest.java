@@ -3,6 +3,9 @@ package io.lhstore.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.HoldOrder;
+import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
@@ -114,6 +117,28 @@ class ReserveTest extends Script {
 
         full.disk().log().setFull(false);
         eventually("it has a new copy", () -> full.inspect().getCountersOrThrow("snapshots_installed") > 0);
+    }
+
+    @Test
+    void itKeepsThemWhileAHoldWouldKeepTheirSpace() {
+        start(3, 1);
+        putRows(1000);
+        Host full = followers(0).getFirst();
+        HoldOrder.Builder hold =
+                HoldOrder.newBuilder().setName("held").setTimestamp(timestamp()).setMillis(3_600_000);
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setHold(hold)));
+        seconds(2);
+        full.disk().log().setFull(true);
+        seconds(11);
+        for (int row = 0; row < ROWS / 2; row++) {
+            await(on(someone, begin(someone).write("row" + row + "/", null)::commit));
+        }
+        seconds(5);
+        long discarded = counter("replicas_discarded");
+        full.disk().log().setFull(false);
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setHold(hold.clearMillis())));
+
+        assertThat(discarded).isZero();
     }
 
     @Test

@@ -5,8 +5,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Bounds the bytes of the large commits in progress. The others wait here in order, with no lock. Sent all at once, they
@@ -31,10 +34,14 @@ final class LargeCommits {
     private static final class Entry {
         final CompletableFuture<Void> admitted = new CompletableFuture<>();
         final long bytes;
+        /** Of its primary. */
+        final int bucket;
+
         final long deadline;
         long countsUntil;
 
-        Entry(long bytes, long deadline) {
+        Entry(long bytes, int bucket, long deadline) {
+            this.bucket = bucket;
             this.bytes = bytes;
             this.deadline = deadline;
         }
@@ -44,6 +51,7 @@ final class LargeCommits {
     private final Timers.Chore expiry;
     private final Queue<Entry> waiting = new ArrayDeque<>();
     private final List<Entry> running = new ArrayList<>();
+    private final List<Entry> unfinished = new ArrayList<>();
 
     LargeCommits(Timers timers) {
         this.timers = timers;
@@ -51,25 +59,54 @@ final class LargeCommits {
     }
 
     /** Takes the steps once there is room. The commit counts until it has cleaned up its locks. */
-    @SuppressWarnings("FutureReturnValueIgnored")
-    CompletableFuture<Long> run(Commit commit, Writes writes, long deadline, Supplier<CompletableFuture<Long>> steps) {
+    CompletableFuture<Long> run(
+            Commit commit, Writes writes, int bucket, long deadline, Supplier<CompletableFuture<Long>> steps) {
         long bytes = writes.bytes() + (long) LOCK_BYTES * commit.keys();
-        if (bytes < LARGE_BYTES) {
-            return steps.get();
-        }
-        Entry entry = new Entry(bytes, deadline);
-        waiting.add(entry);
-        expiry.wake();
-        return entry.admitted
-                .thenCompose(admitted -> steps.get())
-                .whenComplete((timestamp, failure) -> commit.cleanedUp().thenRun(() -> running.remove(entry)));
+        return bytes < LARGE_BYTES ? steps.get() : run(bytes, bucket, deadline, commit::cleanedUp, steps);
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored")
+    CompletableFuture<Long> run(
+            long bytes,
+            int bucket,
+            long deadline,
+            Supplier<CompletableFuture<?>> cleanedUp,
+            Supplier<CompletableFuture<Long>> steps) {
+        Entry entry = new Entry(bytes, bucket, deadline);
+        waiting.add(entry);
+        expiry.wake();
+        return entry.admitted.thenCompose(admitted -> steps.get()).whenComplete((timestamp, failure) -> {
+            unfinished.remove(entry);
+            cleanedUp.get().thenRun(() -> running.remove(entry));
+        });
+    }
+
+    /** Those for a bucket in which one stands still have a window of their own, so that they hold up only each other. */
     void admit() {
-        while (!waiting.isEmpty() && hasRoom(waiting.element().bytes)) {
-            Entry next = waiting.remove();
+        if (waiting.isEmpty()) {
+            return;
+        }
+        running.removeIf(entry -> entry.countsUntil <= timers.now());
+        Set<Integer> stuck = unfinished.stream()
+                .filter(entry -> entry.countsUntil <= timers.now())
+                .map(entry -> entry.bucket)
+                .collect(Collectors.toSet());
+        admit(entry -> stuck.contains(entry.bucket));
+        admit(entry -> !stuck.contains(entry.bucket));
+    }
+
+    private void admit(Predicate<Entry> window) {
+        long used =
+                running.stream().filter(window).mapToLong(entry -> entry.bytes).sum();
+        for (Entry next : waiting.stream().filter(window).toList()) {
+            if (used > 0 && used + next.bytes > WINDOW_BYTES) {
+                return;
+            }
+            used += next.bytes;
+            waiting.remove(next);
             next.countsUntil = timers.now() + PATIENCE_MILLIS + next.bytes / SLOWEST_BYTES_PER_MILLI;
             running.add(next);
+            unfinished.add(next);
             next.admitted.complete(null);
         }
     }
@@ -78,12 +115,6 @@ final class LargeCommits {
         while (!waiting.isEmpty()) {
             waiting.remove().admitted.completeExceptionally(Calls.closedError());
         }
-    }
-
-    private boolean hasRoom(long bytes) {
-        running.removeIf(entry -> entry.countsUntil <= timers.now());
-        return running.isEmpty()
-                || running.stream().mapToLong(entry -> entry.bytes).sum() + bytes <= WINDOW_BYTES;
     }
 
     private boolean expire() {

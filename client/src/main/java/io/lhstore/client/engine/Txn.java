@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.StoreException;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.wire.Coordinated;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -283,7 +285,12 @@ public final class Txn {
         // Others wait for the holder of a turn, which so keeps them apart already.
         return turns.ticketFor(made.handle().primary()) != 0
                 ? steps.apply(made)
-                : engine.largeCommits.run(made, writes, deadline, () -> steps.apply(made));
+                : engine.largeCommits.run(made, writes, bucketOf(made), deadline, () -> steps.apply(made));
+    }
+
+    private int bucketOf(Commit made) {
+        return Lh.address(
+                Keys.hash(made.handle().primary()), Math.max(1, engine.layout().buckets()));
     }
 
     private void ended(@Nullable Throwable failure) {

@@ -8,6 +8,7 @@ import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.Script.Sent;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Response.Code;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -40,6 +41,25 @@ class LargeCommitsTest {
         assertThat(script.sent()).map(Sent::toString).doesNotContain("1 prewrite c");
         script.pass(1000);
         assertThat(script.sent()).map(Sent::toString).contains("1 prewrite c");
+    }
+
+    @Test
+    void aQueueForABucketThatStandsStillHoldsUpNoOtherBucket() {
+        LargeCommits commits = new LargeCommits(script.engine.timers);
+        List<Integer> begun = new ArrayList<>();
+        for (int bucket : new int[] {0, 0, 0, 0, 0, 0, 0, 0, 1}) {
+            var unused = commits.run(Limits.VALUE_BYTES, bucket, Long.MAX_VALUE, CompletableFuture::new, () -> {
+                begun.add(bucket);
+                return new CompletableFuture<>();
+            });
+        }
+        commits.admit();
+        assertThat(begun).containsExactly(0, 0, 0);
+
+        script.pass(3500);
+        commits.admit();
+
+        assertThat(begun).containsExactly(0, 0, 0, 0, 0, 0, 1);
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Spared;
 import io.lhstore.raft.Leader;
@@ -74,7 +75,9 @@ public final class FullDisks {
         Machine machine = replica.machine();
         // An old copy is still worth something if the others are lost, so a disk first gets time to find room
         // otherwise.
+        // Under a hold, nothing that it gave up would be freed.
         if (machine != null
+                && context.layout.holds().stream().allMatch(NamedHold::getDeletionsOnly)
                 && context.now() - hadRoomAt > context.settings.get(Setting.REPAIR_MILLIS)
                 && replica.raft().lastIndex() < spared.getCommit()
                 && isLarger(replica.bytes() >> Math.max(0, spared.getLevel() - machine.level()), spared.getBytes())) {
