@@ -173,6 +173,6 @@ Its findings are in [bugs.md](bugs.md). These held up, by reading:
 
 - A commit timestamp far in the future lifts the node's stamps with it, and clean-up there waits until the safe point
   catches up. So [such a commit is refused](bugs/far-commit-stops-clean-up.md).
-- An open export holds back the node's clean-up. A copy of a bucket [no longer does](bugs/slow-copy-stops-clean-up.md).
+- An open export holds back the node's clean-up.
 - A snapshot's versions are old, so the writer looks up each one as it installs them. This is not measured on data beyond
   memory.

@@ -1,33 +1,17 @@
-# No space returned on a node while it sent a bucket slowly
+# No space returns on a node while it sends a bucket slowly (open)
 
-## Found by
+**Found by** a model, by reading, and a model tester showed it on 0.3.0.
 
-A model, by reading, and a model tester showed it on 0.3.0.
+**How it showed.** A node sent two of its 16 buckets at 64 KiB/s. All keys were deleted, and 184 MiB of values stayed, with a retention time of 2 s.
 
-## How it showed
+**Cause.** A copy reads one RocksDB snapshot from start to end, with the old versions. RocksDB has one floor for all keys, so the copy holds that.
 
-A node sent two of its 16 buckets at 64 KiB/s. All keys were deleted, and 184 MiB of values stayed, with a retention time of 2 s.
+**Fix.** None: one was tried, and undone. In 435e8025 a copy moved on to a new snapshot whenever the safe point had risen by 5 s, and its log was to
+catch up with its rows. The script passed. But such a copy first never ended if its range grew faster than it was read, then sent a growing row twice
+over, which `LargeRowTest` caught, and at last [lost notifications](recovery-from-moving-copy.md), which is worse than space that returns late.
+Raising the floor under one snapshot lost too: the snapshot would keep deleted small values in the tables, and erasure would count them as gone. A
+floor for each range is untried.
 
-## Cause
+**Test.** `known-issues/known/slow-copy-stops-clean-up.sh`, which is expected to fail.
 
-A copy read one RocksDB snapshot from start to end, with the old versions. RocksDB has one floor for all keys, so the copy held that.
-
-## Fix
-
-A copy moves on to a new snapshot, between two keys, when the safe point has risen by 5 s. Its rows so run ahead of its state, as they do after any restart, and the log catches up.
-Each part already brought the sender's safe point, so receivers of 0.3.0 need nothing new. If any of the range is cleared meanwhile, as when a child moves away, the copy stays on its snapshot.
-So does one that has read twice the range's first size: my first version never ended if the range grew faster than it was read.
-That still copied a growing row twice over, which `LargeRowTest` caught, so a copy also stays while its range is over a quarter larger than at first.
-
-Raising the floor under one snapshot lost: the snapshot would keep deleted small values in the tables, and erasure would count them as gone.
-
-## Test
-
-`RocksRowsTest.spaceComesBackBesideASlowCopy`: without the fix, 50 MB stayed where 20 MiB may. `RowsContract` has what a copy gives after a clean-up, which failed too, and after a clear.
-`aCopyEndsThoughItsRangeGrowsFasterThanItIsRead` failed with the first version, and `aCopyLeavesMuchGrowthToTheLog` with the second.
-The simulator's copies move on at every rise of the safe point.
-
-## Cost
-
-A drain of the stage at each renewal. Not measured. A copy whose range was partly cleared or that its writers outrun still holds its node's floor, and so does one that is within a single key's history.
-A recovery from a replica that has just been copied, and has yet to catch up, may keep later commits for some keys than for others.
+**Cost.** None.

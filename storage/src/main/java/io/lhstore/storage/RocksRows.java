@@ -71,8 +71,8 @@ final class RocksRows implements Rows, AutoCloseable {
     private final DeadRanges dead = new DeadRanges();
     private final List<RangeExport> exports = new CopyOnWriteArrayList<>();
 
-    /** Raised only with the lock of {@link #exports}. */
-    private volatile long safePoint;
+    /** Guarded by {@link #exports}. */
+    private long safePoint;
 
     private long floor;
     private volatile boolean isCleaning;
@@ -199,17 +199,12 @@ final class RocksRows implements Rows, AutoCloseable {
 
     @Override
     public Export export(Range range) {
-        return export(range, RangeExport.Kind.EXACT);
-    }
-
-    @Override
-    public Export copy(Range range) {
-        return export(range, RangeExport.Kind.COPY);
+        return export(range, false);
     }
 
     @Override
     public Export commits(Range range) {
-        return export(range, RangeExport.Kind.COMMITS);
+        return export(range, true);
     }
 
     @Override
@@ -222,19 +217,11 @@ final class RocksRows implements Rows, AutoCloseable {
         deletionsFrom = commit;
     }
 
-    private Export export(Range range, RangeExport.Kind kind) {
+    private Export export(Range range, boolean commitsOnly) {
         return database.call(() -> {
             synchronized (exports) {
                 RangeExport export = new RangeExport(
-                        database,
-                        reader,
-                        values,
-                        writer,
-                        range,
-                        kind,
-                        () -> sample.sizes(List.of(range))[0],
-                        () -> safePoint,
-                        exports::remove);
+                        database, reader, values, range, writer.pin(), safePoint, commitsOnly, exports::remove);
                 exports.add(export);
                 return export;
             }

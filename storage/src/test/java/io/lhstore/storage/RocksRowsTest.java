@@ -246,59 +246,6 @@ class RocksRowsTest extends RowsContract {
     }
 
     @Test
-    void spaceComesBackBesideASlowCopy() throws InterruptedException {
-        Random random = new Random(1);
-        writeAll(4000, i -> new Version(key("row" + i, ""), 9, 10, noise(random, 10_000)));
-        try (Rows.Export copy = rows.copy(Range.of(0, 2))) {
-            assertThat(copy.next(1)).hasSize(1);
-            writeAll(3000, i -> version(key("row" + i, ""), 20, null));
-            rows.flush();
-            rows.collect(1L << 40);
-            assertThat(copy.next(1)).hasSize(1);
-
-            // Moved values need the safe point to pass them too.
-            for (long round = 2; round < 200 && metric("rows_value_file_bytes") > 20 << 20; round++) {
-                rows.collect(round << 40);
-                assertThat(copy.next(1)).hasSize(1);
-                Thread.sleep(50);
-            }
-            assertThat(metric("rows_value_file_bytes")).isLessThanOrEqualTo(20 << 20);
-        }
-    }
-
-    @Test
-    void aCopyEndsThoughItsRangeGrowsFasterThanItIsRead() {
-        ByteString value = noise(new Random(1), 200_000);
-        IntFunction<RowChange> item = i -> new Version(key("queue", "%06d".formatted(i)), 9, 10, value);
-        write(item.apply(0), item.apply(1));
-        int round = 1;
-        try (Rows.Export copy = rows.copy(Range.ALL)) {
-            for (; round < 60 && !copy.next(1).isEmpty(); round++) {
-                write(item.apply(2 * round), item.apply(2 * round + 1));
-                rows.collect((long) round << 40);
-            }
-        }
-        assertThat(round).isLessThan(60);
-    }
-
-    @Test
-    void aCopyLeavesMuchGrowthToTheLog() {
-        ByteString value = noise(new Random(1), 1 << 20);
-        IntFunction<RowChange> item = i -> new Version(key("row", "%06d".formatted(i)), 9, 10, value);
-        IntStream.range(0, 10).forEach(i -> write(item.apply(i)));
-        try (Rows.Export copy = rows.copy(Range.ALL)) {
-            int copied = copy.next(1).size();
-            IntStream.range(10, 20).forEach(i -> write(item.apply(i)));
-            rows.collect(1L << 40);
-            for (int part; (part = copy.next(1).size()) > 0; ) {
-                copied += part;
-            }
-
-            assertThat(copied).isEqualTo(10);
-        }
-    }
-
-    @Test
     void spaceComesBackAfterAMoveOfOneHugeRow() throws InterruptedException {
         ByteString value = noise(new Random(1), 100_000);
         for (int i = 0; i < 2500; i++) {

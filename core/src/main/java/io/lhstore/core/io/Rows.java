@@ -136,12 +136,6 @@ public interface Rows {
 
     Export export(Range range);
 
-    /**
-     * Like {@link #export}, but it does not hold up {@link #collect}, however long it takes. Each key is as it was at the
-     * opening or at any later time, and it may leave out what could be removed by then. It shows no later clear.
-     */
-    Export copy(Range range);
-
     /** Like {@link #export}, but it has only a commit marker for each version, and reads no large value. */
     Export commits(Range range);
 

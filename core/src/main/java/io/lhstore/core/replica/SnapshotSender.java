@@ -153,8 +153,7 @@ final class SnapshotSender {
             Range range = replica.range();
             if (range != null) {
                 reading = true;
-                // Its rows may run ahead of the state. Each part so brings the safe point, and the log catches up.
-                context.rows.copy(range, opened -> {
+                context.rows.export(range, opened -> {
                     export = opened;
                     doneReading();
                     proceed();

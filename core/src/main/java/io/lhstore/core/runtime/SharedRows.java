@@ -169,12 +169,7 @@ public final class SharedRows {
         open(rows -> rows.export(range), opened);
     }
 
-    /** The {@link Rows#copy} holds at least the changes made before this call. */
-    public void copy(Range range, Consumer<Rows.Export> opened) {
-        open(rows -> rows.copy(range), opened);
-    }
-
-    /** Like {@link #export}, for {@link Rows#commits}. */
+    /** The same for {@link Rows#commits}. */
     public void commits(Range range, Consumer<Rows.Export> opened) {
         open(rows -> rows.commits(range), opened);
     }

@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -186,47 +185,6 @@ public abstract class RowsContract {
         assertThat(rows.read(KEY, 11)).isEqualTo(version(KEY, 10, "a"));
         assertThat(rows.read(KEY, NOW)).isEqualTo(version(KEY, 20, null));
         assertThat(rows.outcome(KEY, 15)).isEqualTo(Rows.ROLLED_BACK);
-    }
-
-    @Test
-    void aCopyGoesOnWithWhatIsLeftAfterACleanUp() {
-        long later = 1L << 40;
-        write(manyRows(300, 10, "old"));
-        Rows.Export copy = rows.copy(Range.ALL);
-        List<RowChange> begun = copy.next(500);
-        write(manyRows(300, 20, "new"));
-        write(new RollbackMarker(KEY, 2 * later));
-        rows.flush();
-        rows.collect(later);
-
-        List<RowChange> rest = drain(copy);
-        assertThat(rest).contains(new RollbackMarker(KEY, 2 * later));
-        List<Version> versions = Stream.concat(begun.stream(), rest.stream())
-                .filter(Version.class::isInstance)
-                .map(Version.class::cast)
-                .toList();
-        assertThat(versions)
-                .map(Version::key)
-                .containsExactlyElementsOf(within(Range.ALL, manyRows(300, 10, "old")).stream()
-                        .map(Version::key)
-                        .toList());
-        assertThat(versions.subList(begun.size() + 1, versions.size())).allMatch(version -> version.commit() == 20);
-    }
-
-    @Test
-    void aCopyKeepsARangeThatIsClearedMeanwhile() {
-        write(manyRows(300, 10, "old"));
-        Rows.Export copy = rows.copy(Range.ALL);
-        List<RowChange> copied = new ArrayList<>(copy.next(500));
-        write(new Clear(Range.of(1, 1)));
-        for (int round = 1; round < 4; round++) {
-            rows.flush();
-            rows.collect((long) round << 40);
-            copied.addAll(copy.next(500));
-        }
-
-        copied.addAll(drain(copy));
-        assertThat(copied).containsExactlyInAnyOrderElementsOf(manyRows(300, 10, "old"));
     }
 
     @Test

@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -34,13 +33,11 @@ public final class MemoryRows implements Rows {
 
     private final NavigableMap<ByteString, KeyHistory> keys = new TreeMap<>(Keys.ORDER);
     private final List<Undo> unflushed = new ArrayList<>();
-    private final List<Range> clears = new ArrayList<>();
     private ByteString checkpoint = ByteString.EMPTY;
     private Consumer<RowChange> witness = change -> {};
     private boolean freeingSpace;
     private long sequence;
     private long collectedAt;
-    private long safePoint;
     private long commitsFrom;
     private long deletionsFrom = Long.MAX_VALUE;
     private long collected;
@@ -124,10 +121,8 @@ public final class MemoryRows implements Rows {
                     replace(marker.key(), history(marker.key()).with(marker), undo);
                 case CommitMarker marker ->
                     replace(marker.key(), history(marker.key()).with(marker), undo);
-                case Clear clear -> {
-                    clears.add(clear.range());
+                case Clear clear ->
                     List.copyOf(within(clear.range()).keySet()).forEach(key -> replace(key, KeyHistory.EMPTY, undo));
-                }
                 case SaveCheckpoint save ->
                     checkpoint = ByteString.copyFrom(save.checkpoint()
                             .fill(ByteBuffer.allocate(save.checkpoint().size())));
@@ -207,54 +202,15 @@ public final class MemoryRows implements Rows {
 
     @Override
     public Export export(Range range) {
-        return export(everything(range), _ -> {});
-    }
-
-    @Override
-    public Export copy(Range range) {
-        return export(everything(range), new Renewal(range));
+        return export(everything(range));
     }
 
     @Override
     public Export commits(Range range) {
-        return export(
-                within(range).values().stream()
-                        .flatMap(history -> history.versions().reversed().stream())
-                        .<RowChange>map(version -> new CommitMarker(version.key(), version.start(), version.commit()))
-                        .toList(),
-                _ -> {});
-    }
-
-    /** Replaces the keys that a copy has yet to begin with their present state, whenever the safe point has risen. */
-    private final class Renewal implements Consumer<Deque<RowChange>> {
-        private final Range range;
-        private final int clearsBefore = clears.size();
-        private long renewedAt = safePoint;
-
-        Renewal(Range range) {
-            this.range = range;
-        }
-
-        @Override
-        public void accept(Deque<RowChange> rest) {
-            boolean cleared = clears.stream().skip(clearsBefore).anyMatch(range::overlaps);
-            if (safePoint > renewedAt && !cleared && !rest.isEmpty()) {
-                renewedAt = safePoint;
-                ByteString next = keyOf(rest.element());
-                Predicate<RowChange> isLater = change -> Keys.ORDER.compare(keyOf(change), next) > 0;
-                rest.removeIf(isLater);
-                everything(range).stream().filter(isLater).forEach(rest::add);
-            }
-        }
-
-        private static ByteString keyOf(RowChange change) {
-            return switch (change) {
-                case Version version -> version.key();
-                case RollbackMarker marker -> marker.key();
-                case CommitMarker marker -> marker.key();
-                case Clear _, SaveCheckpoint _ -> throw new IllegalArgumentException(change + " is in no export");
-            };
-        }
+        return export(within(range).values().stream()
+                .flatMap(history -> history.versions().reversed().stream())
+                .<RowChange>map(version -> new CommitMarker(version.key(), version.start(), version.commit()))
+                .toList());
     }
 
     @Override
@@ -269,7 +225,7 @@ public final class MemoryRows implements Rows {
         deletionsFrom = commit;
     }
 
-    private Export export(List<RowChange> changes, Consumer<Deque<RowChange>> beforeEachChunk) {
+    private Export export(List<RowChange> changes) {
         Deque<RowChange> rest = new ArrayDeque<>(changes);
         openExports++;
         return new Export() {
@@ -279,7 +235,6 @@ public final class MemoryRows implements Rows {
             public List<RowChange> next(int bytes) {
                 Violation.unless(!closed, () -> "an export was read after it was closed");
                 checkIntact();
-                beforeEachChunk.accept(rest);
                 List<RowChange> chunk = new ArrayList<>();
                 for (long size = 0; size < bytes && !rest.isEmpty(); ) {
                     chunk.add(rest.remove());
@@ -307,7 +262,6 @@ public final class MemoryRows implements Rows {
 
     @Override
     public void collect(long safePoint) {
-        this.safePoint = Math.max(this.safePoint, safePoint);
         if (safePoint == collectedAt) {
             return;
         }

@@ -8,7 +8,6 @@ import io.lhstore.core.io.RowChange.RollbackMarker;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.Timestamps;
 import io.lhstore.storage.record.Note;
 import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
@@ -21,7 +20,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
@@ -29,23 +27,8 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 
-/**
- * A range at a RocksDB snapshot: key by key, each key's versions oldest first, and then the markers. That holds the whole
- * node's floor, so a copy moves on to newer snapshots as the safe point rises.
- */
+/** A range at a RocksDB snapshot: key by key, each key's versions oldest first, and then the markers. */
 public final class RangeExport implements Rows.Export {
-    public enum Kind {
-        EXACT,
-        COPY,
-        COMMITS
-    }
-
-    private record Basis(RowWriter.Pinned pinned, long safePoint) {}
-
-    /** How far the safe point rises before a copy moves on, which takes a drain. */
-    private static final long RENEWAL = Timestamps.ofMillis(5000);
-
-    private static final long SLACK_BYTES = 1 << 20;
     private static final int CHANGE_OVERHEAD_BYTES = 16;
     private static final int WINDOW_VERSIONS = 1024;
 
@@ -53,20 +36,13 @@ public final class RangeExport implements Rows.Export {
     private final VersionReader reader;
     private final ValueLog values;
     private final Range range;
-    private final RowWriter writer;
-    private final Kind kind;
-    private final LongSupplier safePoint;
-    private final LongSupplier liveBytes;
-    private final long firstBytes;
+    private final RowWriter.Pinned pinned;
+    private final long safePoint;
+    private final boolean commitsOnly;
     private final Consumer<RangeExport> onClose;
-
-    private volatile Basis basis;
 
     /** Made on first use, so that the opening waits for neither a drain nor the disk. */
     private @Nullable Cursor cursor;
-
-    /** After so many more it stays on its snapshot, or it could chase the writers for ever. */
-    private long renewableBytes;
 
     private boolean released;
 
@@ -74,34 +50,28 @@ public final class RangeExport implements Rows.Export {
             Database database,
             VersionReader reader,
             ValueLog values,
-            RowWriter writer,
             Range range,
-            Kind kind,
-            LongSupplier liveBytes,
-            LongSupplier safePoint,
+            RowWriter.Pinned pinned,
+            long safePoint,
+            boolean commitsOnly,
             Consumer<RangeExport> onClose) {
         this.database = database;
         this.reader = reader;
         this.values = values;
         this.range = range;
-        this.writer = writer;
+        this.pinned = pinned;
         this.safePoint = safePoint;
-        this.kind = kind;
-        this.liveBytes = liveBytes;
-        firstBytes = liveBytes.getAsLong();
-        renewableBytes = kind == Kind.COPY ? 2 * firstBytes + SLACK_BYTES : 0;
+        this.commitsOnly = commitsOnly;
         this.onClose = onClose;
-        basis = new Basis(writer.pin(), safePoint.getAsLong());
     }
 
     /** A snapshot alone keeps neither older versions readable nor the files of large values. */
     public long floorLimit() {
-        Basis now = basis;
-        return Math.min(now.safePoint - 1, now.pinned.stamp() + 1);
+        return Math.min(safePoint - 1, pinned.stamp() + 1);
     }
 
     public boolean mayReadValuesAt(long position) {
-        return kind != Kind.COMMITS && range.contains(position);
+        return !commitsOnly && range.contains(position);
     }
 
     @Override
@@ -114,21 +84,11 @@ public final class RangeExport implements Rows.Export {
             throw new IllegalStateException("The export is closed");
         }
         if (cursor == null) {
-            cursor = new Cursor(Database.startOf(range), Database.startOf(range));
+            cursor = new Cursor(Staging.join(pinned.snapshot()));
         }
-        boolean commitsOnly = kind == Kind.COMMITS;
-        boolean renews = renewableBytes > 0 && safePoint.getAsLong() - basis.safePoint >= RENEWAL && !hasGrown();
         List<RowChange> changes = new ArrayList<>();
         long size = 0;
-        while (size < bytes) {
-            if (renews && cursor.isBetweenKeys()) {
-                cursor = renewed(cursor);
-                renews = false;
-            }
-            Stored stored = cursor.nextVersion();
-            if (stored == null) {
-                break;
-            }
+        for (Stored stored; size < bytes && (stored = cursor.nextVersion()) != null; ) {
             RowChange change =
                     commitsOnly ? new CommitMarker(stored.key, stored.start(), stored.commit()) : load(stored);
             changes.add(change);
@@ -145,34 +105,7 @@ public final class RangeExport implements Rows.Export {
                 size += CHANGE_OVERHEAD_BYTES + note.key().size();
             }
         }
-        renewableBytes -= size;
         return changes;
-    }
-
-    /** The log brings what has been added, so a newer snapshot would send it twice. */
-    private boolean hasGrown() {
-        return liveBytes.getAsLong() > firstBytes + firstBytes / 4 + SLACK_BYTES;
-    }
-
-    /** After a clear, only the old snapshot still has the range. */
-    private Cursor renewed(Cursor old) throws RocksDBException {
-        byte[] end = Database.after(range.last());
-        boolean hasKeys = Database.hasEntry(old.keys);
-        byte[] keysFrom = hasKeys ? old.keys.key() : end;
-        // Commit markers stand in for versions that have gone meanwhile, so none may be skipped while versions are to
-        // come.
-        byte[] notesFrom = hasKeys ? Database.startOf(range) : Database.hasEntry(old.notes) ? old.notes.key() : end;
-        long newSafePoint = safePoint.getAsLong();
-        RowWriter.Pinned before = basis.pinned;
-        RowWriter.Pinned pinned = writer.pinUnlessCleared(range, before.stamp());
-        if (pinned == null) {
-            return old;
-        }
-        old.close();
-        cursor = null;
-        basis = new Basis(pinned, newSafePoint);
-        release(before);
-        return new Cursor(keysFrom, notesFrom);
     }
 
     private Version load(Stored stored) {
@@ -188,24 +121,20 @@ public final class RangeExport implements Rows.Export {
         database.ifOpen(this::release);
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // Where the drain failed, there is no snapshot to release.
     public synchronized void release() {
         if (!released) {
             released = true;
             if (cursor != null) {
                 cursor.close();
             }
-            release(basis.pinned);
+            pinned.snapshot().thenAccept(database.rocks::releaseSnapshot);
             onClose.accept(this);
         }
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // Where the drain failed, there is no snapshot to release.
-    private void release(RowWriter.Pinned pinned) {
-        pinned.snapshot().thenAccept(database.rocks::releaseSnapshot);
-    }
-
     private final class Cursor {
-        private final Snapshot snapshot = Staging.join(basis.pinned.snapshot());
+        private final Snapshot snapshot;
         private final View view;
         private final Slice notesEnd = new Slice(Database.after(range.last()));
         private final ReadOptions notesOptions = new ReadOptions().setIterateUpperBound(notesEnd);
@@ -220,16 +149,13 @@ public final class RangeExport implements Rows.Export {
         /** RocksDB finds versions only from newer to older. These are the last stamps of the key's other windows. */
         private final LongArrayList laterWindows = new LongArrayList();
 
-        Cursor(byte[] keysFrom, byte[] notesFrom) {
+        Cursor(Snapshot snapshot) {
+            this.snapshot = snapshot;
             view = View.until(Database.after(range.last()), snapshot);
             keys = database.rocks.newIterator(view.options.setFillCache(false));
             notes = database.rocks.newIterator(database.notes, notesOptions.setSnapshot(snapshot));
-            keys.seek(keysFrom);
-            notes.seek(notesFrom);
-        }
-
-        boolean isBetweenKeys() {
-            return window.isEmpty() && laterWindows.isEmpty();
+            keys.seek(Database.startOf(range));
+            notes.seek(Database.startOf(range));
         }
 
         @Nullable
@@ -262,7 +188,7 @@ public final class RangeExport implements Rows.Export {
                     }
                     window.addFirst(version);
                 }
-                version = version.commit() < basis.safePoint ? null : reader.at(key, version.stamp() - 1, snapshot);
+                version = version.commit() < safePoint ? null : reader.at(key, version.stamp() - 1, snapshot);
             }
         }
 

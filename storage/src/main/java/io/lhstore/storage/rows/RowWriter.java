@@ -422,12 +422,7 @@ public final class RowWriter {
         }
     }
 
-    /** Null if any of the range was cleared after that stamp, which the floor must not have passed. */
-    synchronized @Nullable Pinned pinUnlessCleared(Range range, long since) {
-        return clears.since(since).anyMatch(range::overlaps) ? null : pin();
-    }
-
-    synchronized Pinned pin() {
+    public synchronized Pinned pin() {
         rotate();
         return new Pinned(stamp, staging.afterDrain(database.rocks::getSnapshot));
     }
