@@ -21,6 +21,7 @@ One timestamp for all buckets lost: an early one would take notifications out of
 ## Test
 
 `ShelfFaultsTest.aBackupOfASnapshotDuringADropHasNoObserverWithHalfABacklog` had the observer without the fix. It replaces a test that would have accepted the observer with no backlog at all.
+`aSnapshotDuringADropHasAllOfTheBacklogOrNone` is expected to fail: `pending(snapshot)` lists 4 notifications of 12.
 
 ## Cost
 

@@ -31,7 +31,7 @@ It leaves out what it can't know to be wanted, and the report names those as bef
 
 ## Test
 
-`LostSweepsFaultsTest`: without the fix, the survivor and the refill had all the keys. `aDeletionThatWasRewoundIsNotRepeated` guards the exception, and the case of a lost control group is expected to fail.
+`LostSweepsFaultsTest`: without the fix, the survivor and the refill had all the keys. `aDeletionThatWasRewoundIsNotRepeated` guards the exception, and the cases of a lost control group and of a backup during the deletion are expected to fail.
 
 ## Cost
 

@@ -16,6 +16,7 @@ import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.RestorePlan;
+import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask.Action;
 import io.lhstore.simulator.world.Host;
 import java.util.ArrayList;
@@ -103,6 +104,31 @@ class LostSweepsFaultsTest extends SweepScript {
 
         assertThat(values(kept)).containsOnly("old");
         assertThat(values(all.subList(2, 4))).containsOnly(ABSENT);
+    }
+
+    @KnownIssue("the deleted keys")
+    void aRefillLeavesOutWhatWasBeingDeletedDuringItsBackup() {
+        controlNodes = 3;
+        start(3, 1);
+        List<String> deleted = List.of("site1/", "site2/");
+        List<String> spared = List.of("site3/");
+        List<String> all = List.of("site1/", "site2/", "site3/");
+        store("old", deleted);
+        Hold<Request> starts = holdStarts();
+        ClusterJob deletion = submit(task(Action.DELETE));
+        reach(deletion, now -> now.getSweep().getStage() == SweepPlan.Stage.SWEEPING);
+        store("old", spared);
+        long backup = timestamp();
+        assertThat(values(all)).containsOnly("old");
+        starts.release();
+        end(deletion);
+        assertThat(values(all)).containsExactly(ABSENT, ABSENT, "old");
+        loseWithoutSurvivor();
+
+        refill(Range.ALL, backup, all);
+
+        assertThat(values(spared)).containsOnly("old");
+        assertThat(values(deleted)).as("the deleted keys").containsOnly(ABSENT);
     }
 
     @Test

@@ -28,6 +28,7 @@ import io.lhstore.protocol.wire.RestorePlan;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -241,15 +242,7 @@ class ShelfFaultsTest extends Script {
         define("c");
         List<ByteString> all = writeRows("row", 12);
         long before = hold();
-        Hold<PeerMessage> table =
-                hold(PeerMessage.class, _ -> true).to(leader(0).port());
-        assertThat(leader(1)).isNotEqualTo(leader(0));
-        assertThat(listed(Range.ALL, timestamp())).containsExactlyInAnyOrderElementsOf(all);
-        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setDropObserver(NAME)));
-        seconds(1);
-        long during = hold();
-        table.release();
-        drop();
+        long during = holdDuringADropOf(all);
 
         assertThat(await(ask(0, during)).getInSnapshot().getObserversList()).containsExactly(definition("c"));
         assertThat(listed(Range.ALL, during).size()).isBetween(1, all.size() - 1);
@@ -264,6 +257,33 @@ class ShelfFaultsTest extends Script {
         assertThat(await(on(someone, () -> Backlogs.observersAt(someone.engine, before))))
                 .containsExactly(definition("c"));
         assertThat(listed(Range.ALL, before)).containsExactlyInAnyOrderElementsOf(all);
+    }
+
+    @KnownIssue("the pending notifications")
+    void aSnapshotDuringADropHasAllOfTheBacklogOrNone() {
+        controlNodes = 3;
+        start(3, 3);
+        define("c");
+        List<ByteString> all = writeRows("row", 12);
+        long during = holdDuringADropOf(all);
+
+        assertThat(Set.copyOf(listed(Range.ALL, during)))
+                .as("the pending notifications")
+                .isIn(Set.copyOf(all), Set.of());
+    }
+
+    /** A snapshot from when the first bucket has yet to hear of a drop that the second has followed. */
+    private long holdDuringADropOf(List<ByteString> all) {
+        Hold<PeerMessage> table =
+                hold(PeerMessage.class, _ -> true).to(leader(0).port());
+        assertThat(leader(1)).isNotEqualTo(leader(0));
+        assertThat(listed(Range.ALL, timestamp())).containsExactlyInAnyOrderElementsOf(all);
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setDropObserver(NAME)));
+        seconds(1);
+        long during = hold();
+        table.release();
+        drop();
+        return during;
     }
 
     @Test
