@@ -61,6 +61,46 @@ class KeptDeletionsTest {
     }
 
     @Test
+    void itemsThatStayDoNotPushOutTheLongestRun() {
+        deleteAndAge(0, 60_000);
+        List<Version> stuck = stick(10, 1000);
+        // The long run is not the last one.
+        stuck.add(version(item(60_000), ++clock, "late"));
+        rows.write(++sequence, List.of(stuck.getLast()));
+        deleteAndAge(60_001, 600);
+
+        assertThat(passedOnceSettled(stuck)).isLessThan(5000);
+    }
+
+    @Test
+    void theEndOfAQueueIsJumpedOverBehindRunsThatAreLongerThanAPage() {
+        deleteAndAge(0, 8 * 12_000 + 1);
+        List<Version> stuck = stick(8, 12_000);
+        passedOnceSettled(stuck);
+        deleteAndAge(8 * 12_000 + 1, 50_000);
+
+        assertThat(passedOnceSettled(stuck)).isLessThan(15_000);
+    }
+
+    private List<Version> stick(int count, int apart) {
+        List<Version> stuck = new ArrayList<>();
+        for (int i = 1; i <= count; i++) {
+            stuck.add(version(item(i * apart), ++clock, "stuck"));
+            rows.write(++sequence, List.of(stuck.getLast()));
+        }
+        rows.flush();
+        return stuck;
+    }
+
+    /** A page learns of one run at most. */
+    private int passedOnceSettled(List<Version> live) {
+        for (int i = 0; i < 12; i++) {
+            assertThat(list()).isEqualTo(live);
+        }
+        return passed.get();
+    }
+
+    @Test
     void aListingHasWhatIsWrittenAmongTheDeletions() {
         int count = 30_000;
         Random random = new Random(1);

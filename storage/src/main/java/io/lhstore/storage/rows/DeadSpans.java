@@ -20,8 +20,12 @@ final class DeadSpans {
     private static final int MOST_ROWS = 256;
     private static final int MOST_PER_ROW = 8;
 
-    /** It includes {@code from}, but not {@code to}. Only a claim has a claimant. */
-    record Span(ByteString from, ByteString to, @Nullable Thread claimant) {
+    /**
+     * It includes {@code from}, but not {@code to}. Only a claim has a claimant.
+     *
+     * @param keys how many it was seen to hold. The parts of a split span begin at 0, since either may be empty.
+     */
+    record Span(ByteString from, ByteString to, long keys, @Nullable Thread claimant) {
         boolean has(ByteString key) {
             return Keys.ORDER.compare(from, key) <= 0 && Keys.ORDER.compare(key, to) < 0;
         }
@@ -34,6 +38,7 @@ final class DeadSpans {
             return new Span(
                     Keys.ORDER.compare(from, other.from) < 0 ? from : other.from,
                     Keys.ORDER.compare(to, other.to) > 0 ? to : other.to,
+                    keys + other.keys,
                     null);
         }
     }
@@ -70,19 +75,24 @@ final class DeadSpans {
                 if (!span.has(key)) {
                     left.add(span);
                 } else if (span.claimant == null) {
-                    left.add(new Span(span.from, key, null));
-                    left.add(new Span(after(key), span.to, null));
+                    left.add(new Span(span.from, key, 0, null));
+                    left.add(new Span(after(key), span.to, 0, null));
                 }
             }
             return bounded(left);
         });
     }
 
-    Span claim(ByteString from, ByteString to) {
+    /** Null if the span would not be kept, and so is not worth a check. */
+    @Nullable
+    Span claim(ByteString from, ByteString to, int keys) {
+        Span claim = new Span(from, to, keys, Thread.currentThread());
+        if (!wouldKeep(claim)) {
+            return null;
+        }
         if (byPosition.size() >= MOST_ROWS && !byPosition.containsKey(Keys.position(from))) {
             byPosition.keySet().stream().findAny().ifPresent(byPosition::remove);
         }
-        Span claim = new Span(from, to, Thread.currentThread());
         byPosition.compute(Keys.position(from), (_, spans) -> {
             List<Span> more = new ArrayList<>(spans == null ? List.of() : spans);
             more.add(claim);
@@ -94,24 +104,41 @@ final class DeadSpans {
     void settle(Span claim, boolean isDead) {
         byPosition.computeIfPresent(Keys.position(claim.from), (_, spans) -> {
             List<Span> others = new ArrayList<>(spans);
-            if (others.remove(claim) && isDead) {
-                List<Span> touching = others.stream()
-                        .filter(span -> span.claimant == null && span.touches(claim))
-                        .toList();
-                others.removeAll(touching);
-                others.add(touching.stream().reduce(new Span(claim.from, claim.to, null), Span::joined));
-            }
-            return bounded(others);
+            return bounded(others.remove(claim) && isDead ? withConfirmed(others, claim) : others);
         });
     }
 
-    /** The first ones stay, since a queue's deletions are at its start. */
+    private static List<Span> withConfirmed(List<Span> spans, Span claim) {
+        List<Span> touching = spans.stream()
+                .filter(span -> span.claimant == null && span.touches(claim))
+                .toList();
+        List<Span> all = new ArrayList<>(spans);
+        all.removeAll(touching);
+        all.add(touching.stream().reduce(new Span(claim.from, claim.to, claim.keys, null), Span::joined));
+        return all;
+    }
+
+    private boolean wouldKeep(Span claim) {
+        List<Span> kept = bounded(withConfirmed(byPosition.getOrDefault(Keys.position(claim.from), List.of()), claim));
+        return kept != null && kept.stream().anyMatch(span -> span.claimant == null && span.has(claim.from));
+    }
+
+    /**
+     * Those with the most keys stay. So does the last, which in a queue grows without bound, but is found a page at a
+     * time. Claims take no place: a thread has one at most.
+     */
     private static @Nullable List<Span> bounded(List<Span> spans) {
-        return spans.isEmpty()
-                ? null
-                : spans.stream()
-                        .sorted(Comparator.comparing(Span::from, Keys.ORDER))
-                        .limit(MOST_PER_ROW)
-                        .toList();
+        List<Span> confirmed = spans.stream()
+                .filter(span -> span.claimant == null)
+                .sorted(Comparator.comparing(Span::from, Keys.ORDER))
+                .toList();
+        List<Span> kept = new ArrayList<>(spans);
+        if (confirmed.size() > MOST_PER_ROW) {
+            confirmed.subList(0, confirmed.size() - 1).stream()
+                    .sorted(Comparator.comparingLong(Span::keys).reversed())
+                    .skip(MOST_PER_ROW - 1)
+                    .forEach(kept::remove);
+        }
+        return kept.isEmpty() ? null : kept;
     }
 }

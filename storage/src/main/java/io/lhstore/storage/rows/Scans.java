@@ -80,11 +80,11 @@ public final class Scans {
             page = page(stored, start, end, staged, query, run);
         }
         DeadRun.Found found = run.longest(page.resume());
-        if (found != null) {
-            DeadSpans.Span claim = reader.deadSpans.claim(found.from(), found.to());
+        DeadSpans.Span claim = found == null ? null : reader.deadSpans.claim(found.from(), found.to(), found.keys());
+        if (claim != null) {
             boolean isDead = false;
             try {
-                isDead = isDead(found.from(), found.to());
+                isDead = isDead(claim.from(), claim.to());
             } finally {
                 reader.deadSpans.settle(claim, isDead);
             }
