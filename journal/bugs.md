@@ -231,4 +231,4 @@ Three more failed on e2ab588, and are traced: [5374](bugs/recovery-from-a-torn-t
 | 272872 | As 206966, but in a short run: the audit goes steadily through 350 pages, mostly of observers' keys, and ends as too old at a limit of 3.4 s. The simulator asks too much, though it also shows what kept deletions cost a scan. | No. |
 | 317898 | Another false twin. Two peers gave silences for the dead start that were 2 s apart, and the node takes any two sightings 1.5 s apart, from whichever peers, for proof that it lives. Why one had heard it so much later is not traced. | No: an outage of one node. |
 | 342253 | A coordinated transaction committed in entries that were then lost, and a reader saw it. The recovery listed it and rolled it back, so its client was later told "not committed". The check takes that answer to mean that it never committed, and objects to the read. | No: the loss was reported. |
-| 323761 | On eff362f8, a client's table was two generations old. It asked six removed nodes in turn for a newer one, 2.5 s each, until its 15 s were over, and then began again. It never asked the live node that gave it timestamps. | No: it times out. |
+| 323761 | On eff362f8, a client's table was two generations old. It asked six removed nodes in turn for a newer one, 2.5 s each, until its 15 s were over, and then began again. It never asked the live node that gave it timestamps. | No: it times out. [Fixed](bugs/table-is-asked-of-dead-nodes.md). |

@@ -21,6 +21,9 @@ final class Call {
     Peer addressee;
     /** The addressee's id, if this is a request for work, which another node can pass on. Otherwise 0. */
     int addresseeId;
+    /** A node that is known to have the answer. The next copy goes there, even if the table calls it down. */
+    @Nullable
+    Peer informant;
     /** Where it was last sent; null while it backs off. */
     @Nullable
     Peer peer;

@@ -128,6 +128,7 @@ final class Calls {
         }
         Request request = call.request.build();
         call.peer = peer;
+        call.informant = null;
         call.sentAt = timers.now();
         call.bytes = request.getSerializedSize();
         peer.waitingBytes += call.bytes;
@@ -170,7 +171,7 @@ final class Calls {
                 }
             }
         }
-        tables.heardOf(frame.getTableVersion());
+        tables.heardOf(peer, frame.getTableVersion());
     }
 
     /** A node below an operation's level may answer OK though it has not understood it. */

@@ -107,6 +107,9 @@ final class Router {
         if (host != null) {
             return host;
         }
+        if (call.informant != null && !call.informant.suspect) {
+            return call.informant;
+        }
         Peer peer;
         if (call.isKeyed()
                 || (call.request.hasCoordinate() && !call.request.getKey().isEmpty())) {

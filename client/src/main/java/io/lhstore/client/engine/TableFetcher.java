@@ -3,7 +3,10 @@ package io.lhstore.client.engine;
 import io.lhstore.protocol.TablePages;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Table;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the placement table fresh in the background, one fetch at a time. Nothing waits for it. Most changes concern
@@ -18,7 +21,10 @@ final class TableFetcher {
     private final Router router;
     private final Consumer<Call> starter;
     private final TablePages pages = new TablePages();
-    private boolean fetching;
+    /** Each gets one turn out of order for a page, so that one which never sends it can't keep the others from it. */
+    private final Set<Peer> informants = new HashSet<>();
+
+    private @Nullable Call fetching;
     private boolean misrouted;
     private long fetchedAt = Long.MIN_VALUE;
 
@@ -32,27 +38,38 @@ final class TableFetcher {
         misrouted = true;
     }
 
-    void heardOf(long version) {
-        if (version > router.tableVersion() && (misrouted || fetchedAt <= timers.now() - GAP_MILLIS)) {
-            fetchSoon();
+    /** The node that tells of a newer table may be the only live one that the old table has. */
+    void heardOf(Peer informant, long version) {
+        if (version <= router.tableVersion()) {
+            return;
+        }
+        if (fetching != null) {
+            if (informants.add(informant) && fetching.peer != informant) {
+                fetching.informant = informant;
+            }
+        } else if (misrouted || fetchedAt <= timers.now() - GAP_MILLIS) {
+            fetchSoon(informant);
         }
     }
 
     void fetchSoon() {
-        if (fetching || fetchedAt > timers.now() - HURRIED_GAP_MILLIS) {
-            return;
-        }
-        fetching = true;
-        misrouted = false;
-        fetchPage();
+        fetchSoon(null);
     }
 
-    private void fetchPage() {
+    private void fetchSoon(@Nullable Peer informant) {
+        if (fetching != null || fetchedAt > timers.now() - HURRIED_GAP_MILLIS) {
+            return;
+        }
+        misrouted = false;
+        fetchPage(informant);
+    }
+
+    private void fetchPage(@Nullable Peer informant) {
         Request.Builder request = Request.newBuilder()
                 .setFetchTable(Request.FetchTable.newBuilder()
                         .setSince(router.tableVersion())
                         .setPage(pages.wanted(router.tableVersion())));
-        starter.accept(new Call(
+        Call call = new Call(
                 request,
                 timers.now() + DEADLINE_MILLIS,
                 response -> {
@@ -62,16 +79,20 @@ final class TableFetcher {
                         router.learn(table);
                     }
                     if (table == null && pages.wanted(router.tableVersion()) != asked) {
-                        fetchPage();
+                        fetchPage(null);
                     } else {
                         ended();
                     }
                 },
-                failure -> ended()));
+                failure -> ended());
+        call.informant = informant;
+        informants.clear();
+        fetching = call;
+        starter.accept(call);
     }
 
     private void ended() {
-        fetching = false;
+        fetching = null;
         fetchedAt = timers.now();
     }
 }

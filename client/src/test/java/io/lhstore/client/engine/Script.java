@@ -48,6 +48,10 @@ final class Script implements Transport {
     final List<String> closed = new ArrayList<>();
     final List<String> passedOver = new ArrayList<>();
     final List<Sent> sentAside = new ArrayList<>();
+    /** Where each request for the table went. */
+    final List<Integer> askedForTable = new ArrayList<>();
+
+    Table table = firstTable();
     int buckets = 1;
     long cluster = 7;
     long now;
@@ -111,16 +115,19 @@ final class Script implements Transport {
         while (!arriving.isEmpty()) {
             Sent sent = arriving.remove(0);
             boolean ping = sent.request.getOperationCase() == Request.OperationCase.OPERATION_NOT_SET;
+            if (sent.request.hasFetchTable()) {
+                askedForTable.add(sent.node);
+            }
             if (!ping && !sent.request.hasFetchTable()) {
                 unread.add(sent);
             } else if (!paused.contains(sent.node)) {
-                answer(sent, Response.newBuilder().setTable(table()));
+                answer(sent, Response.newBuilder().setTable(table));
                 engine.flush();
             }
         }
     }
 
-    private static Table table() {
+    private static Table firstTable() {
         Table.Builder table = Table.newBuilder().setVersion(1).setBuckets(1);
         for (int id = 1; id <= 3; id++) {
             table.addMembers(Member.newBuilder().setId(id).setAddress(String.valueOf(id)));
@@ -168,7 +175,7 @@ final class Script implements Transport {
                         .setCluster(cluster)
                         .setFrom(sent.node)
                         .setBuckets(buckets)
-                        .setTableVersion(1)
+                        .setTableVersion(table.getVersion())
                         .setStartDelayMillis(sent.node == 1 ? startDelayMillis : 0)
                         .addResponses(response.setId(sent.request.getId()))
                         .build());

@@ -25,7 +25,11 @@ final class DeadSpans {
      *
      * @param keys how many it was seen to hold. The parts of a split span begin at 0, since either may be empty.
      */
-    record Span(ByteString from, ByteString to, long keys, @Nullable Thread claimant) {
+    record Span(
+            ByteString from,
+            ByteString to,
+            long keys,
+            @Nullable Thread claimant) {
         boolean has(ByteString key) {
             return Keys.ORDER.compare(from, key) <= 0 && Keys.ORDER.compare(key, to) < 0;
         }
