@@ -1,15 +1,16 @@
-# A full node gave up replicas under a hold, and one death then stopped their buckets
+# A full node gave up nearly current replicas, and one death then stopped their buckets
 
 **Found by** a model tester, on ad753a2c.
 
-**How it showed.** A tenth of the keys was deleted. The full node deleted its replicas, which freed nothing under the hold. When another node died, it
-needed whole snapshots in place of a few KiB of log, and had no room.
+**How it showed.** A tenth of the keys was deleted, and the full node deleted its replicas. When another node died, it needed whole snapshots in place
+of a few KiB of log, and had no room. That was so with a hold and without.
 
-**Cause.** The fix for [a full follower](full-follower-stays-full.md) assumed that giving up a replica frees its space.
+**Cause.** The fix for [a full follower](full-follower-stays-full.md) gave a replica up once its bucket had shrunk by 1/32, and assumed that this
+frees enough for the new copy.
 
-**Fix.** It keeps its replicas while a hold keeps old versions. Without one, a death before the new copy still stops those buckets until the space is
-back, and an open snapshot can delay that.
+**Fix.** It does so only once the bucket has shrunk by a third, and not while a hold keeps old versions. A death between that and the new copy still
+stops those buckets until there is room for it.
 
-**Test.** `ReserveTest.itKeepsThemWhileAHoldWouldKeepTheirSpace` failed without the fix.
+**Test.** `ReserveTest.itKeepsThemAfterATenthIsDeleted` and `itKeepsThemWhileAHoldWouldKeepTheirSpace` each failed without its part of the fix.
 
-**Cost.** None.
+**Cost.** Deleting less than a third frees nothing on a full node that the others have left behind.

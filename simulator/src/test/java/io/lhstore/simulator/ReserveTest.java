@@ -120,6 +120,24 @@ class ReserveTest extends Script {
     }
 
     @Test
+    void itKeepsThemAfterATenthIsDeleted() {
+        start(3, 1);
+        putRows(1000);
+        Host full = followers(0).getFirst();
+        seconds(2);
+        full.disk().log().setFull(true);
+        seconds(11);
+        for (int row = 0; row < ROWS / 10; row++) {
+            await(on(someone, begin(someone).write("row" + row + "/", null)::commit));
+        }
+        seconds(5);
+        long discarded = counter("replicas_discarded");
+        full.disk().log().setFull(false);
+
+        assertThat(discarded).isZero();
+    }
+
+    @Test
     void itKeepsThemWhileAHoldWouldKeepTheirSpace() {
         start(3, 1);
         putRows(1000);

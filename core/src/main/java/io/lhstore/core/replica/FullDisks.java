@@ -22,8 +22,8 @@ public final class FullDisks {
     /** The feature level from which nodes tell each other more than that a disk is full. */
     public static final int LEVEL = 4;
 
-    /** Sizes are estimates, so a replica must be larger than its bucket by this share. */
-    private static final int MARGIN_SHARE = 32;
+    /** A replica must be larger than its bucket by this share, or the new copy might not fit where the old one was. */
+    private static final int MARGIN_SHARE = 2;
 
     /** A leader's word counts until it should have been repeated so many times. */
     private static final int REPEATS = 3;
