@@ -85,3 +85,6 @@ Another model, which had written none of the code, read these against 90e707d2.
 | `Simulation` | Stricter. It adds an audit, and still waits for rest before it, so the audit can't resolve a forgotten lock. The run is longer, so a clean-up may keep a few more runs from the observers' check. That was not measured. |
 | `TightDiskTest` | Stricter in having no skip, and in demanding the largest table's case. The free room is the same, but the node now has its spare file besides, and the test waits for that. No case takes the room before then. The wait of 8 s, which only ended the expected failure, gave way to the class's 90 s. |
 | `FindingsTest`, `LongRecoveryListTest` | As strict at feature level 4: 1.2 MB of locked keys exceed the old room of 1 MiB, each must be named, and no message may exceed two pages. **Narrower** below that level, where the list still travels in one message. Both bugs remain there, and neither is expected to fail in any test. |
+
+Both of the second reader's findings were acted on. `HeadroomTest` now demands what it proposed: a mean below 0.9 from 8 to 14 s, and again over the next 10 s.
+`FindingsTest` has its two expected failures back, for the list below feature level 4.

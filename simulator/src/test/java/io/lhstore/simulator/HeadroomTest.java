@@ -16,7 +16,6 @@ import io.lhstore.simulator.world.Wires;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Sound machines of unequal speed, under reads of random keys. They are all slow, so that little load keeps them busy. */
@@ -137,10 +136,10 @@ class HeadroomTest extends Script {
     @Test
     void aSaturatedMachineIsRelievedAndNotCalledSlow() {
         startWithOneAt(0.28);
-        List<Double> early = Stream.generate(() -> busy(2).getFirst()).limit(6).toList();
+        busy(8);
 
         // Once it is relieved, its share of any two seconds still swings by a tenth.
-        assertThat(early).anyMatch(share -> share < 0.9);
+        assertThat(busy(6).getFirst()).isLessThan(0.9);
         assertThat(busy(10).getFirst()).isLessThan(0.9);
         stopped = true;
     }

@@ -187,6 +187,20 @@ class HotRowsTest extends Script {
     }
 
     @Test
+    void aHolderThatWasOncePausedForLongHoldsTheKeyForElevenSecondsAtMost() {
+        start(3, 1);
+        long ticket = timestamp();
+        send(turn(A, ticket, false));
+        world.run(40 * SECOND);
+        send(turn(A, ticket, false));
+        long died = world.now();
+
+        while (await(ask(leader(0), turn(A, ticket + 1, false))).getCode() != Response.Code.OK) {
+            assertThat(world.now() - died).isLessThan(11_500 * MILLI);
+        }
+    }
+
+    @Test
     void aSlowHolderThatDiesHoldsTheKeyForItsLastAttemptsTimeAndOneTurn() {
         start(3, 1);
         long ticket = timestamp();

@@ -83,6 +83,25 @@ class LostNodesIssuesTest extends Script {
     }
 
     @Test
+    void theMoveToThatNodeIsGivenUpIfItDiesBeforeItHasTheCopy() {
+        controlNodes = 3;
+        start(3, 1);
+        put(KEY, "value");
+        giveUp(followers(0));
+        Hold<PeerMessage> parts = hold(PeerMessage.class, PeerMessage::hasSnapshotPart);
+        Host joiner = cluster.add(Member.Role.ANY);
+        until("the copy has begun", parts::hasCaught);
+        joiner.destroy();
+        parts.stopCatching();
+        seconds(120);
+        int targets = cluster.layout.placement(0).getTargetCount();
+        cluster.add(Member.Role.ANY);
+        cluster.add(Member.Role.ANY);
+
+        assertThat(targets).isZero();
+    }
+
+    @Test
     void aTimestampThatARecoveryMadeUnreadableCannotBeHeld() {
         controlNodes = 3;
         start(3, 1);

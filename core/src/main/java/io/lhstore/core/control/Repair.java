@@ -110,7 +110,9 @@ final class Repair {
             // A host that was only waiting for a lost one gets another try.
             next = placer.complete(next, host -> true);
         }
-        if (next.size() < Math.min(replicas, target.size())) {
+        // A move that only added one more copy may go back to its holders.
+        int least = target.size() < replicas ? Math.min(placement.getReplicasCount(), target.size()) : replicas;
+        if (next.size() < least) {
             next = new ArrayList<>(target);
         }
         if (!next.containsAll(target)) {

@@ -11,6 +11,9 @@ final class Overruns {
     private static final int MOST_TICKETS = 1024;
     private static final long REMEMBERED_MILLIS = 600_000;
 
+    /** The ticket may have been paused rather than slow, and may die in its turn. */
+    private static final long MOST_EXTRA_MILLIS = 10_000;
+
     /** @param awayMillis from the expired grant to the ticket's return, or 0 until then */
     private record Overrun(long grantedAt, long awayMillis) {}
 
@@ -30,7 +33,7 @@ final class Overruns {
 
     long extraMillis(long ticket) {
         Overrun last = byTicket.get(ticket);
-        return last == null ? 0 : last.awayMillis;
+        return last == null ? 0 : Math.min(last.awayMillis, MOST_EXTRA_MILLIS);
     }
 
     void forgetOld(long now) {

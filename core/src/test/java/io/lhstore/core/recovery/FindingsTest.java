@@ -3,6 +3,8 @@ package io.lhstore.core.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.testing.KnownIssue;
+import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.StrandedTransaction;
 import java.util.Collection;
 import org.junit.jupiter.api.Test;
@@ -32,6 +34,32 @@ class FindingsTest {
         assertThat(list(100, 200))
                 .extracting(StrandedTransaction::getLockedCount)
                 .containsOnly(16);
+    }
+
+    @KnownIssue("the list's bytes")
+    void theListFitsAFrameHoweverLongItsPrimariesAre() {
+        Findings findings = new Findings();
+        for (long start = 1; start <= 4200; start++) {
+            findings.add(StrandedTransaction.newBuilder()
+                    .setStart(start)
+                    .setPrimary(key(start, 0, 8000))
+                    .build());
+        }
+
+        assertThat(Findings.unpaged(findings.transactions()).stream()
+                        .mapToInt(StrandedTransaction::getSerializedSize)
+                        .sum())
+                .as("the list's bytes")
+                .isLessThan(Limits.FRAME_BYTES);
+    }
+
+    @KnownIssue("the transactions with no key named")
+    void eachHasAKeyNamedHoweverManyThereAre() {
+        assertThat(list(1000, 2200).stream()
+                        .filter(each -> each.getLockedCount() == 0)
+                        .count())
+                .as("the transactions with no key named")
+                .isZero();
     }
 
     private static Collection<StrandedTransaction> list(int transactions, int keyBytes) {
