@@ -1,4 +1,4 @@
-# A dead worker blocked a hot key for as long as it had once been paused
+# A dead worker blocked a hot key for as long as it had once been paused (bounded, and open)
 
 **Found by** a model tester, on ab5d6cda.
 
@@ -10,5 +10,7 @@
 untried.
 
 **Test.** `HotRowsTest.aHolderThatWasOncePausedForLongHoldsTheKeyForElevenSecondsAtMost` failed without the fix.
+
+The script, `known-issues/turns/dead-worker-keeps-long-turn.sh`, still fails, with 11 s in place of 42.
 
 **Cost.** Such a death still costs 11 s, and a function of over 11 s can starve.
