@@ -16,11 +16,14 @@ A node was live if its reports arrived. This one was kept as a replica, and chos
 
 Every 5 s a node asks for an answer that is padded to 9,100 bytes. After 5 s more without one, it marks its reports, and the control group does not count them. So it is down, and repaired like any other, until a padded answer arrives.
 
-This does not find a narrow link between only two nodes, or a control group's leader that is itself deaf.
+The control group's leader answers its own reports without a network, so at first it always heard. It now asks the other nodes that are up for the padding, each in turn, so that a dead one doesn't make it deaf.
+Our first try asked the control group's other members. After a recovery those are all lost, so the lone leader ignored its own reports, and the recovery never ended: 12 of 1,500 seeds.
+
+This does not find a narrow link between only two nodes.
 
 ## Test
 
-`LinkFaultsTest.aNodeThatReceivesNoLargeFrameIsReplacedUntilItDoes`. Without the fix, the node was not replaced. `soIsOneThatLeadsTheControlGroup` is expected to fail.
+`LinkFaultsTest.aNodeThatReceivesNoLargeFrameIsReplacedUntilItDoes`. Without the fix, the node was not replaced. So it was in `soIsOneThatLeadsTheControlGroup`, without the leader's part. The two tests after that one guard the other side, and `norIsOneThatARecoveryHasLeftAlone` fails with the first try.
 
 ## Cost
 

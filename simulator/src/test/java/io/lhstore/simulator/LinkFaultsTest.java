@@ -5,7 +5,6 @@ import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.Frame;
@@ -198,7 +197,7 @@ class LinkFaultsTest extends Script {
         assertThat(cluster.member(deaf).orElseThrow().getState()).isEqualTo(Member.State.UP);
     }
 
-    @KnownIssue("the bucket's replicas")
+    @Test
     void soIsOneThatLeadsTheControlGroup() {
         start(5, 8);
         Host deaf = leader(Groups.CONTROL);
@@ -214,6 +213,34 @@ class LinkFaultsTest extends Script {
         cluster.wires.untap(narrow);
 
         assertThat(holders).as("the bucket's replicas").hasSize(3).doesNotContain(id(deaf));
+        seconds(3);
+        assertThat(cluster.member(deaf).orElseThrow().getState()).isEqualTo(Member.State.UP);
+    }
+
+    @Test
+    void aControlLeaderIsNotTakenForDeafBecauseItsFellowsAreDead() {
+        start(5, 1);
+        Host leader = leader(Groups.CONTROL);
+        cutOff(followers(Groups.CONTROL).subList(0, 2));
+
+        for (int i = 0; i < 40; i++) {
+            seconds(1);
+            assertThat(cluster.member(leader).orElseThrow().getState()).isEqualTo(Member.State.UP);
+        }
+    }
+
+    @Test
+    void norIsOneThatARecoveryHasLeftAlone() {
+        start(3, 1);
+        List<Host> lost = followers(Groups.CONTROL);
+        lost.forEach(Host::destroy);
+        seconds(20);
+        lost.forEach(_ -> cluster.add(Member.Role.ANY));
+
+        new Rescuer(cluster).recover();
+
+        awaitRest();
+        assertThat(cluster.layout.replicas(Groups.CONTROL)).hasSize(3);
     }
 
     private static Wires.Tap narrowTo(Host deaf) {

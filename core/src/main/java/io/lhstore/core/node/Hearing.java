@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.runtime.Basics;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.wire.Directive;
+import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Report;
+import java.util.List;
 
 /** Whether large packets reach this node. If none does, it can keep no replica, however well its own reports arrive. */
 final class Hearing {
@@ -21,6 +23,7 @@ final class Hearing {
     private final Basics context;
     private final long patience;
     private long reportsSinceHeard;
+    private int witnesses;
 
     Hearing(Basics context) {
         this.context = context;
@@ -34,6 +37,15 @@ final class Hearing {
             boolean deaf = overdue > patience;
             report.setDeaf(deaf).setWantsPadding(deaf || (overdue >= 0 && overdue % ASK_EVERY == 0));
         }
+    }
+
+    /** Who pads for the control group's leader, whose own answers cross no network. That is itself only if it is alone. */
+    int nextWitness() {
+        List<Integer> others = context.layout.members().stream()
+                .filter(member -> member.getState() == Member.State.UP && member.getId() != context.self())
+                .map(Member::getId)
+                .toList();
+        return others.isEmpty() ? context.self() : others.get(Math.floorMod(witnesses++, others.size()));
     }
 
     static void answer(Report report, Directive.Builder directive) {

@@ -96,6 +96,10 @@ final class Reporter {
                 .forEach(context.surroundings::carry);
         Report report = report();
         int leader = directory.leaderOf(Groups.CONTROL);
+        if (leader == context.self() && report.getWantsPadding()) {
+            deliver(hearing.nextWitness(), report);
+            report = report.toBuilder().clearWantsPadding().build();
+        }
         if (++unanswered > PATIENCE) {
             context.peers.suspect(leader, context.now());
             via = 0;
