@@ -6,7 +6,6 @@ import static io.lhstore.simulator.world.World.SECOND;
 import io.lhstore.client.StoreException;
 import io.lhstore.client.admin.Recovery;
 import io.lhstore.protocol.Groups;
-import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Disk;
@@ -169,8 +168,11 @@ final class Disaster {
 
     /** No disk is an old copy, and a group that has lost a node waits for that word after a restart of another. */
     private void keepTrusting() {
-        cluster.running()
-                .forEach(host -> cluster.admin(host, AdminRequest.newBuilder().setTrust(true)));
+        Advice.trust(
+                cluster,
+                cluster.running().stream()
+                        .filter(host -> !cutOff.contains(host))
+                        .toList());
         world.after(2 * SECOND, this::keepTrusting);
     }
 }

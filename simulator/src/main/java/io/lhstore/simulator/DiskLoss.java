@@ -3,7 +3,6 @@ package io.lhstore.simulator;
 import static io.lhstore.simulator.world.World.MILLI;
 
 import io.lhstore.protocol.Groups;
-import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
@@ -105,9 +104,7 @@ final class DiskLoss {
     /** With a machine gone for good, a restart of another makes buckets wait until an operator vouches for disks. */
     void trustSurvivors() {
         if (forgetful != null && forgetful.isDestroyed()) {
-            cluster.running()
-                    .forEach(host ->
-                            cluster.admin(host, AdminRequest.newBuilder().setTrust(true)));
+            Advice.trust(cluster, cluster.running());
         }
     }
 

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Turns a survey into a {@link Status}. Groups with the same trouble share one sentence. */
 final class Diagnosis {
@@ -165,9 +166,7 @@ final class Diagnosis {
         int leader = leaders.getOrDefault(group, 0);
         NodeInfo.Replica led =
                 reported.getOrDefault(new ReplicaOf(group, leader), NodeInfo.Replica.getDefaultInstance());
-        // In the middle of a move, the leader knows the voters before the table does.
-        List<Integer> voters =
-                led.hasConfiguration() ? led.getConfiguration().getVotersList() : placement.getReplicasList();
+        List<Integer> voters = led.hasConfiguration() ? led.getConfiguration().getVotersList() : votersOf(placement);
         List<Integer> down =
                 voters.stream().filter(id -> survey.info(id) == null).toList();
         List<Integer> unproven =
@@ -207,6 +206,19 @@ final class Diagnosis {
         } else if (tooFew) {
             note(weaknesses, "too few replicas. Add a node if this lasts.", group);
         }
+    }
+
+    /** In the middle of a move, the replicas know the voters before the table does. Only the newest log can win. */
+    private List<Integer> votersOf(Placement placement) {
+        return Stream.concat(placement.getReplicasList().stream(), placement.getTargetList().stream())
+                .map(id -> reported.get(new ReplicaOf(placement.getGroup(), id)))
+                .filter(Objects::nonNull)
+                .filter(replica -> replica.getConfiguration().getVotersCount() > 0
+                        && replica.getLastIndex() >= placement.getConfigIndex())
+                .max(Comparator.comparingLong(NodeInfo.Replica::getLastTerm)
+                        .thenComparingLong(NodeInfo.Replica::getLastIndex))
+                .map(replica -> replica.getConfiguration().getVotersList())
+                .orElse(placement.getReplicasList());
     }
 
     private void examineStop(Placement placement, int leader, List<Integer> voters, List<Integer> sound) {

@@ -1,5 +1,8 @@
 package io.lhstore.client.admin;
 
+import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.NodeInfo;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -52,6 +55,14 @@ public record Status(
 
     /** The trouble of a node that the cluster does not call down. The counts of groups assume the worst of it. */
     public static final String NO_ANSWER = "no answer";
+
+    /** What these answers, each with all its replicas, show. It is for the simulator: programs call {@link Admin#status()}. */
+    public static Status of(Layout layout, List<NodeInfo> answers) {
+        Map<String, NodeInfo> infos = new HashMap<>();
+        answers.forEach(info -> infos.put(info.getMember().getAddress(), info));
+        Survey survey = new Survey(layout, Cluster.FULL, new Cluster.Answers(infos, Map.of()));
+        return Diagnosis.of(survey, Admin.DEFAULT_OBSERVER_LAG);
+    }
 
     /** Requests that took one forward, took two, or were sent back because they needed a third. */
     public record Forwards(long one, long two, long refusedThird) {}

@@ -195,6 +195,31 @@ class DiagnosisTest {
     }
 
     @Test
+    void soIsItsWaitInTheMiddleOfAMove() {
+        nodes.remove(3);
+        nodes.get(4).addReplicas(replica(true, 9, 3, 4, 5));
+        nodes.get(5).addReplicas(replica(true, 10, 3, 4, 5, 2));
+        nodes.get(2).addReplicas(replica(false, 10, 3, 4, 5, 2));
+        assertThat(status().problems().get(0)).contains("bucket 0", "restart rule", "Start node 3", "node trust 2");
+    }
+
+    @Test
+    void andAfterAMoveThatTheTableLacks() {
+        nodes.remove(3);
+        nodes.get(4).addReplicas(replica(true, 9, 3, 4, 5, 2));
+        nodes.get(5).addReplicas(replica(true, 10, 3, 5, 2));
+        nodes.get(2).addReplicas(replica(false, 10, 3, 5, 2));
+        assertThat(status().problems().get(0)).contains("bucket 0", "restart rule", "Start node 3", "node trust 2");
+    }
+
+    private static NodeInfo.Replica.Builder replica(boolean proven, long lastIndex, Integer... voters) {
+        NodeInfo.Replica.Builder replica =
+                NodeInfo.Replica.newBuilder().setProven(proven).setLastIndex(lastIndex);
+        replica.getConfigurationBuilder().addAllVoters(List.of(voters));
+        return replica;
+    }
+
+    @Test
     void anEmptyDiskBesideADownNodeIsAdvisedNeitherTrustNorRemoval() {
         nodes.remove(3);
         nodes.get(5).addReplicas(NodeInfo.Replica.newBuilder().setProven(true));
