@@ -12,6 +12,7 @@ import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Latency;
 import io.lhstore.simulator.world.MemoryLog;
+import io.lhstore.simulator.world.MemoryRows;
 import io.lhstore.simulator.world.Wires;
 import io.lhstore.simulator.world.Wires.Port;
 import io.lhstore.simulator.world.Wires.Weather;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class Nemesis {
     private static final int MOST_AMBUSHES = 3;
     private static final long HOUR_MILLIS = 3_600_000;
+
+    /** Some checkpoints are longer, and some shorter. */
+    private static final long FULL_CHECKPOINT_BYTES = 4000;
 
     private final Cluster cluster;
     private final World world;
@@ -280,8 +284,13 @@ final class Nemesis {
 
     private Runnable fill(List<Host> hosts) {
         List<MemoryLog> logs = hosts.stream().map(host -> host.disk().log()).toList();
+        List<MemoryRows> rows = hosts.stream().map(host -> host.disk().rows()).toList();
         logs.forEach(log -> log.setFull(true));
-        return () -> logs.forEach(log -> log.setFull(false));
+        rows.forEach(each -> each.setCheckpointRoom(FULL_CHECKPOINT_BYTES));
+        return () -> {
+            logs.forEach(log -> log.setFull(false));
+            rows.forEach(each -> each.setCheckpointRoom(Long.MAX_VALUE));
+        };
     }
 
     private Runnable upset(Clock clock) {

@@ -48,6 +48,75 @@ class ReserveTest extends Script {
         }
     }
 
+    /** Takes locks until one is refused, and returns how many it has. */
+    private int lockRows(long start, int most) {
+        int row = 0;
+        while (row < most
+                && await(ask(leader(0), prewrite("row" + row + "/", start, "row0/", value)))
+                                .getCode()
+                        == Response.Code.OK) {
+            row++;
+        }
+        return row;
+    }
+
+    private void unlockRows(long start, int count) {
+        for (int row = 0; row < count; row++) {
+            await(ask(leader(0), rollback("row" + row + "/", start)));
+        }
+    }
+
+    @Test
+    void locksLeaveRoomForTheirCommitsAndACheckpoint() {
+        settings = settings.with(Setting.DISK_RESERVE_BYTES, 1_000_000).with(Setting.LOCK_BYTES, 4_000_000);
+        start(3, 1);
+        cluster.hosts().forEach(host -> host.disk().log().setFreeBytes(2_500_000));
+        seconds(1);
+        long start = timestamp();
+        int locked = lockRows(start, ROWS);
+        assertThat(locked * value.length()).isBetween(500_000, 1_200_000);
+
+        unlockRows(start, locked);
+        put("k/", "again");
+        cluster.hosts().forEach(host -> host.disk().log().setFull(false));
+    }
+
+    @Test
+    void aFullDiskSoonDropsACheckpointWhoseLocksHaveEnded() {
+        settings = settings.with(Setting.DISK_RESERVE_BYTES, 16_000_000).with(Setting.CHECKPOINT_BYTES, 1_000_000);
+        start(3, 1);
+        Host host = leader(0);
+        long start = timestamp();
+        int locked = lockRows(start, ROWS);
+        cluster.hosts().forEach(each -> each.disk().log().setFull(true));
+        seconds(1);
+        assertThat(host.disk().rows().checkpoint().size()).isGreaterThan(1_000_000);
+
+        unlockRows(start, locked);
+        seconds(2);
+        assertThat(host.disk().rows().checkpoint().size()).isLessThan(500_000);
+        cluster.hosts().forEach(each -> each.disk().log().setFull(false));
+    }
+
+    @Test
+    void theLogStaysUntilACheckpointFits() {
+        settings = settings.with(Setting.CHECKPOINT_BYTES, 400_000);
+        start(3, 1);
+        Host host = followers(0).getFirst();
+        host.disk().rows().setCheckpointRoom(0);
+        putRows(value.length());
+        seconds(1);
+        assertThat(host.disk().log().bytes()).isGreaterThan((long) ROWS * value.length());
+
+        host.crash();
+        host.start();
+        seconds(1);
+        assertThat(host.inspect().getCountersOrThrow("snapshots_installed")).isZero();
+        host.disk().rows().setCheckpointRoom(Long.MAX_VALUE);
+        seconds(4);
+        assertThat(host.disk().log().bytes()).isLessThan(400_000);
+    }
+
     @Test
     void deletionsWaitUntilTheEarlierOnesAreFreed() {
         start(3, 1);

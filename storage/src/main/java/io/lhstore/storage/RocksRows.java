@@ -142,6 +142,11 @@ final class RocksRows implements Rows, AutoCloseable {
     }
 
     @Override
+    public boolean skippedCheckpoint() {
+        return staging.checkpoints.skipped();
+    }
+
+    @Override
     public ByteString checkpoint() {
         try (Arena arena = Arena.ofConfined()) {
             return ByteString.copyFrom(database.call(() -> staging.checkpoints.read(database, arena)));

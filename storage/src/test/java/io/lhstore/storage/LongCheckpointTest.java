@@ -1,5 +1,7 @@
 package io.lhstore.storage;
 
+import static io.lhstore.core.io.RowsContract.key;
+import static io.lhstore.core.io.RowsContract.version;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,7 +20,10 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checkpoints that hold the locks of a large transaction. */
 class LongCheckpointTest {
@@ -30,6 +35,8 @@ class LongCheckpointTest {
     Path path;
 
     private volatile boolean failsSyncs;
+    private volatile boolean isOverQuota;
+    private volatile long freeBytes = 1L << 40;
     private Disk disk;
     private RocksRows rows;
 
@@ -41,7 +48,15 @@ class LongCheckpointTest {
                 if (failsSyncs) {
                     throw new IOException("broken");
                 }
+                if (isOverQuota) {
+                    throw new IOException("Disk quota exceeded");
+                }
                 super.syncData(file);
+            }
+
+            @Override
+            public long freeBytes() {
+                return freeBytes;
             }
         };
         Files.createDirectory(path.resolve("rows"));
@@ -51,6 +66,7 @@ class LongCheckpointTest {
 
     @AfterEach
     void close() {
+        disk.stopWaiting();
         rows.close();
     }
 
@@ -86,6 +102,33 @@ class LongCheckpointTest {
         failsSyncs = false;
         restart();
         assertThat(rows.checkpoint()).isEqualTo(saved);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void oneThatDoesNotFitHoldsUpNeitherRowsNorTheNext(boolean showsInFreeBytes) throws IOException {
+        ByteString saved = save(LONG);
+        if (showsInFreeBytes) {
+            freeBytes = LONG;
+        } else {
+            isOverQuota = true;
+        }
+        RowChange.Version row = version(key("row", ""), 10, "v");
+        rows.write(1, List.of(row));
+        save(LONG);
+        assertThat(rows.skippedCheckpoint()).isTrue();
+        assertThat(files()).hasSize(1);
+
+        restart();
+        assertThat(rows.checkpoint()).isEqualTo(saved);
+        assertThat(rows.read(row.key(), 11)).isEqualTo(row);
+
+        save(LONG);
+        ByteString brief = save(100);
+        assertThat(rows.skippedCheckpoint()).isFalse();
+        assertThat(rows.checkpoint()).isEqualTo(brief);
+        assertThat(files()).isEmpty();
     }
 
     @Test

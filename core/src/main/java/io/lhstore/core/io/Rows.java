@@ -76,6 +76,9 @@ public interface Rows {
     /** Returns once all earlier writes are durable. */
     void flush();
 
+    /** After a {@link #flush}: whether the disk had no room for the last checkpoint written, so that the one before it stays. */
+    boolean skippedCheckpoint();
+
     /** At start: the last checkpoint that survived, or empty. */
     ByteString checkpoint();
 

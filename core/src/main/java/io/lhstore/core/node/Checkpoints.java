@@ -44,6 +44,9 @@ final class Checkpoints {
     /** The log leaves its files, and a checkpoint replaces the last, so many times within {@link Setting#ERASE_MILLIS}. */
     private static final int ERASURES = 4;
 
+    /** How soon a checkpoint follows one that the disk had no room for. */
+    private static final long RETRY_MILLIS = 2000;
+
     private final Context context;
     private final Environment environment;
     private final Replicas replicas;
@@ -56,8 +59,10 @@ final class Checkpoints {
     private long eraseAt;
     private long logBytesAtLast;
     private long fileBytesAtLast;
+    private long lockBytesAtLast;
     private long lastAt;
     private boolean saving;
+    private boolean skipped;
 
     private long replayedSequence;
     private long replayedBytes;
@@ -93,6 +98,7 @@ final class Checkpoints {
         context.raiseSafePoint(checkpoint.getSafePoint(), checkpoint.getDeletionsFrom());
         highWater.restore(checkpoint.getHighWater());
         savedReplicas.forEach(this::restoreReplica);
+        lockBytesAtLast = lockBytes();
         replayedSequence = checkpoint.getSequence();
     }
 
@@ -153,12 +159,27 @@ final class Checkpoints {
         List<Encoding> saved = replicas.save();
         long sequence = context.log.sync();
         saving = true;
+        long logBytesBefore = logBytesAtLast;
         logBytesAtLast = context.log.totalBytes();
         fileBytesAtLast = context.log.fileBytes();
+        lockBytesAtLast = context.reserve.lockBytes();
         lastAt = context.clock.now();
         context.rows.change(new RowChange.SaveCheckpoint(
                 Encoding.of(checkpoint.setSequence(sequence).build()).with(Checkpoint.REPLICAS_FIELD_NUMBER, saved)));
-        context.rows.afterWritten(() -> context.rows.inBulk(Rows::flush, () -> dropLog(sequence)));
+        context.rows.afterWritten(() -> context.rows.inBulk(Checkpoints::flushSkips, (Boolean wasSkipped) -> {
+            skipped = wasSkipped;
+            if (skipped) {
+                logBytesAtLast = logBytesBefore;
+                saving = false;
+            } else {
+                dropLog(sequence);
+            }
+        }));
+    }
+
+    private static boolean flushSkips(Rows rows) {
+        rows.flush();
+        return rows.skippedCheckpoint();
     }
 
     /**
@@ -166,13 +187,18 @@ final class Checkpoints {
      * then be short of cores. So each takes its first one early, by a share that its id spreads evenly.
      */
     private boolean isDue() {
+        if (skipped) {
+            return context.clock.now() - lastAt >= RETRY_MILLIS;
+        }
         double share = logBytesAtLast > 0 ? 1 : ownShare();
         long dueBytes = (long) ((double) everyBytes * share);
         boolean isOld = context.clock.now() - lastAt >= (long) ((double) EVERY_MILLIS * share);
         long fileBytes = context.log.fileBytes() - fileBytesAtLast;
+        // Locks that have ended still take room in the last checkpoint.
+        long staleBytes = Math.max(0, lockBytesAtLast - context.reserve.lockBytes());
         return logBytes() >= (isOld ? dueBytes / LEAST_SHARE : dueBytes)
                 || fileBytes >= dueBytes
-                || (context.disk.isFull() && fileBytes >= fullEveryBytes);
+                || (context.disk.isFull() && fileBytes + staleBytes >= fullEveryBytes);
     }
 
     private double ownShare() {

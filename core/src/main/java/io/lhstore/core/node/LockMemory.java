@@ -59,6 +59,7 @@ final class LockMemory {
                 lockBytes += bucket.lockBytes() + replica.raft().unappliedBytes();
             }
         }
+        context.reserve.observeLocks(lockBytes);
         long held = lockBytes + intake.reservedBytes() + context.unsentLockBytes + coordination.heldBytes();
         intake.review(lockBytes, held);
         long free = room - held;

@@ -1,6 +1,7 @@
 package io.lhstore.core.runtime;
 
 import io.lhstore.core.io.Rows;
+import java.util.function.LongSupplier;
 
 /**
  * Shares out the room that a full disk has left, so that enough stays for the flushes and compactions that free space.
@@ -17,18 +18,27 @@ public final class Reserve {
     private final DiskWatch disk;
     private final SharedLog log;
     private final Rows rows;
+    private final LongSupplier backlogBytes;
     private long freeBytes = -1;
+    private long lockBytes;
+
+    /** What had yet to reach the disk at the last measurement: writes on their way, and the commits of all locks. */
+    private long owedBytes;
+
+    /** The first measurement comes before the log is replayed, which takes no room. */
+    private boolean isReplayUnmeasured;
 
     // The log's bytes at the last measurement, when the disk last had room, and when there was last nothing to free.
     private long measuredAt;
     private long roomAt;
     private long freedAt;
 
-    Reserve(long reserveBytes, DiskWatch disk, SharedLog log, Rows rows) {
+    Reserve(long reserveBytes, DiskWatch disk, SharedLog log, Rows rows, LongSupplier backlogBytes) {
         this.reserveBytes = reserveBytes;
         this.disk = disk;
         this.log = log;
         this.rows = rows;
+        this.backlogBytes = backlogBytes;
     }
 
     public void observeFreeSpace(long bytes) {
@@ -41,10 +51,33 @@ public final class Reserve {
             roomAt = measuredAt;
         }
         freeBytes = bytes;
-        disk.observeFreeSpace(bytes);
+        owedBytes = backlogBytes.getAsLong() + lockBytes;
+        isReplayUnmeasured = log.isReplaying();
+        review();
         if (!disk.isFull() || !rows.isFreeingSpace()) {
             freedAt = measuredAt;
         }
+    }
+
+    /** Large transactions can take the whole reserve between two measurements, so this comes after every few of their locks. */
+    public void observeLocks(long bytes) {
+        lockBytes = bytes;
+        review();
+    }
+
+    /** As last observed. */
+    public long lockBytes() {
+        return lockBytes;
+    }
+
+    /**
+     * What is logged is written again as rows, and a lock once more in each checkpoint. None of that can be refused later,
+     * so the disk is full already if it would take over half of the reserve.
+     */
+    private void review() {
+        long unmeasured = isReplayUnmeasured ? 0 : log.appendedBytes() - measuredAt;
+        long ahead = owedBytes + 2 * unmeasured + lockBytes;
+        disk.observeFreeSpace(freeBytes - Math.max(0, ahead - reserveBytes / 2));
     }
 
     /** Whether deletions have taken their share, and more must wait until that is won back. */
@@ -59,7 +92,7 @@ public final class Reserve {
 
     /** Whether a replica that catches up may take so many bytes. */
     public boolean hasRoomFor(long bytes) {
-        long free = freeBytes - (log.appendedBytes() - measuredAt);
+        long free = freeBytes - (log.appendedBytes() - measuredAt) - lockBytes;
         long taken = log.appendedBytes() - roomAt;
         return !disk.isFull() || bytes <= Math.max(free - reserveBytes / 2, free / FREE_PER_CAUGHT_UP - taken);
     }

@@ -2,6 +2,7 @@ package io.lhstore.simulator.world;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.DamagedException;
+import io.lhstore.core.io.Encoding;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Clear;
 import io.lhstore.core.io.RowChange.CommitMarker;
@@ -35,6 +36,8 @@ public final class MemoryRows implements Rows {
     private final List<Undo> unflushed = new ArrayList<>();
     private ByteString checkpoint = ByteString.EMPTY;
     private Consumer<RowChange> witness = change -> {};
+    private long checkpointRoom = Long.MAX_VALUE;
+    private boolean skippedCheckpoint;
     private boolean freeingSpace;
     private long sequence;
     private long collectedAt;
@@ -123,11 +126,26 @@ public final class MemoryRows implements Rows {
                     replace(marker.key(), history(marker.key()).with(marker), undo);
                 case Clear clear ->
                     List.copyOf(within(clear.range()).keySet()).forEach(key -> replace(key, KeyHistory.EMPTY, undo));
-                case SaveCheckpoint save ->
-                    checkpoint = ByteString.copyFrom(save.checkpoint()
-                            .fill(ByteBuffer.allocate(save.checkpoint().size())));
+                case SaveCheckpoint save -> save(save.checkpoint());
             }
         }
+    }
+
+    private void save(Encoding next) {
+        skippedCheckpoint = next.size() > checkpointRoom;
+        if (!skippedCheckpoint) {
+            checkpoint = ByteString.copyFrom(next.fill(ByteBuffer.allocate(next.size())));
+        }
+    }
+
+    /** Longer checkpoints are skipped. */
+    public void setCheckpointRoom(long bytes) {
+        checkpointRoom = bytes;
+    }
+
+    @Override
+    public boolean skippedCheckpoint() {
+        return skippedCheckpoint;
     }
 
     @Override

@@ -20,10 +20,14 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Checkpoints that are too long for RocksDB, which would hold several copies of one in memory. A file is durable before
@@ -32,11 +36,13 @@ import org.rocksdb.RocksDBException;
 public final class CheckpointFiles {
     static final int SHORTEST_BYTES = 4 << 20;
 
+    private static final Logger LOG = LoggerFactory.getLogger(CheckpointFiles.class);
     private static final int BUFFER_BYTES = 256 << 10;
     private static final int NAME_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
     private final Path folder;
     private final Disk disk;
+    private final long flushBytes;
     private final NavigableSet<Long> files = new ConcurrentSkipListSet<>();
 
     /** Counts the checkpoints, also those without a file. For the draining thread alone. */
@@ -45,9 +51,12 @@ public final class CheckpointFiles {
     /** That of the newest checkpoint in RocksDB. */
     private volatile long written;
 
+    private volatile boolean skipped;
+
     public CheckpointFiles(Path folder, Database database, Disk disk) throws RocksDBException, IOException {
         this.folder = folder;
         this.disk = disk;
+        flushBytes = database.tuning.stageBytes;
         ByteBuffer name = State.CHECKPOINT_FILE.read(database);
         if (name.hasRemaining()) {
             number = name.getLong();
@@ -63,37 +72,67 @@ public final class CheckpointFiles {
         }
     }
 
-    /** Returns the value for {@link State#CHECKPOINT_FILE}, which is empty if the checkpoint is too short for a file. */
-    byte[] save(Encoding checkpoint) {
-        number++;
-        if (checkpoint.size() < SHORTEST_BYTES) {
-            return new byte[0];
-        }
-        files.add(number);
+    /**
+     * Returns the value for {@link State#CHECKPOINT_FILE}, which is empty if the checkpoint is too short for a file, and null if
+     * it does not fit. To wait for room would stop the drains, without which none is freed.
+     */
+    byte @Nullable [] save(Encoding checkpoint) {
+        byte[] name;
         try {
-            int checksum = disk.whenThereIsRoom(checkpoint.size(), () -> write(checkpoint));
-            return ByteBuffer.allocate(NAME_BYTES)
-                    .putLong(number)
-                    .putInt(checkpoint.size())
-                    .putInt(checksum)
-                    .array();
+            name = checkpoint.size() < SHORTEST_BYTES
+                    ? new byte[0]
+                    : disk.whenThereIsRoom(checkpoint.size(), () -> writeIfItFits(number + 1, checkpoint))
+                            .orElse(null);
         } catch (IOException e) {
             throw failure(e);
+        }
+        if (name != null) {
+            number++;
+        } else if (!skipped) {
+            LOG.warn("{} has no room for a checkpoint of {} bytes: the log is kept meanwhile", folder, checkpoint.size());
+        }
+        skipped = name == null;
+        return name;
+    }
+
+    /** Whether the last checkpoint did not fit. */
+    public boolean skipped() {
+        return skipped;
+    }
+
+    private Optional<byte[]> writeIfItFits(long next, Encoding checkpoint) throws IOException {
+        // The file that it replaces goes only after a flush.
+        if (disk.freeBytes() < (long) checkpoint.size() + flushBytes) {
+            return Optional.empty();
+        }
+        try {
+            int checksum = write(path(next), checkpoint);
+            files.add(next);
+            return Optional.of(ByteBuffer.allocate(NAME_BYTES)
+                    .putLong(next)
+                    .putInt(checkpoint.size())
+                    .putInt(checksum)
+                    .array());
+        } catch (IOException e) {
+            if (Disk.isLackOfRoom(e)) {
+                return Optional.empty();
+            }
+            throw e;
         }
     }
 
     /** An attempt that fails gives its room back, and the next writes every byte again. */
-    private int write(Encoding checkpoint) throws IOException {
+    private int write(Path path, Encoding checkpoint) throws IOException {
         Disk.createFolder(folder);
         CRC32C checksum = new CRC32C();
-        try (FileChannel file = FileChannel.open(path(number), CREATE, TRUNCATE_EXISTING, WRITE)) {
+        try (FileChannel file = FileChannel.open(path, CREATE, TRUNCATE_EXISTING, WRITE)) {
             OutputStream stream = new BufferedOutputStream(Channels.newOutputStream(file), BUFFER_BYTES);
             checkpoint.writeTo(new CheckedOutputStream(stream, checksum));
             stream.flush();
             disk.syncData(file);
             disk.syncNames(folder);
         } catch (IOException e) {
-            Files.deleteIfExists(path(number));
+            Files.deleteIfExists(path);
             throw e;
         }
         return (int) checksum.getValue();

@@ -233,8 +233,10 @@ public final class Staging implements AutoCloseable {
 
     private void putCheckpoint(Encoding checkpoint) throws RocksDBException {
         byte[] file = checkpoints.save(checkpoint);
-        put(State.CHECKPOINT_FILE, Encoding.of(file));
-        put(State.CHECKPOINT, file.length == 0 ? checkpoint : Encoding.of(new byte[0]));
+        if (file != null) {
+            put(State.CHECKPOINT_FILE, Encoding.of(file));
+            put(State.CHECKPOINT, file.length == 0 ? checkpoint : Encoding.of(new byte[0]));
+        }
     }
 
     private void put(State state, Encoding value) throws RocksDBException {
