@@ -143,13 +143,35 @@ class SpoiledFilesTest {
         assertThatThrownBy(() -> assertHoldsEveryCommit("a flip")).isInstanceOf(DamagedException.class);
     }
 
-    /** A record has a checksum (4), a length (2) and a type (1). At some types RocksDB's reader never moves on. */
-    @Test
-    void aFlippedBitInTheTypeOfAManifestsRecordIsDamage() throws IOException {
-        Path manifest = Disk.list(path.resolve("current/rows")).stream()
+    private Path manifest() throws IOException {
+        return Disk.list(path.resolve("current/rows")).stream()
                 .filter(file -> file.getFileName().toString().startsWith("MANIFEST"))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** No version or option explains that, so the node must not wait for an operator. */
+    @Test
+    void aManifestThatIsCutShortIsDamageOrHarmless() throws IOException {
+        Path manifest = manifest();
+        ByteBuffer records = ByteBuffer.wrap(Files.readAllBytes(manifest)).order(ByteOrder.LITTLE_ENDIAN);
+        for (int at = 0; at < records.limit(); at += 7 + records.getShort(at + 4)) {
+            for (int length : new int[] {at, at + 8}) {
+                FaultyDisk.truncate(manifest, length);
+                try {
+                    assertHoldsEveryCommit("a cut at " + length);
+                } catch (DamagedException refilled) {
+                    assertThat(refilled).hasMessageContaining(path.toRealPath().toString());
+                }
+                mend();
+            }
+        }
+    }
+
+    /** A record has a checksum (4), a length (2) and a type (1). At some types RocksDB's reader never moves on. */
+    @Test
+    void aFlippedBitInTheTypeOfAManifestsRecordIsDamage() throws IOException {
+        Path manifest = manifest();
         ByteBuffer records = ByteBuffer.wrap(Files.readAllBytes(manifest)).order(ByteOrder.LITTLE_ENDIAN);
         for (int at = 0; at < records.limit(); at += 7 + records.getShort(at + 4)) {
             FaultyDisk.flipBit(manifest, at + 6, 2);

@@ -11,7 +11,8 @@ import org.rocksdb.Status;
  */
 final class Damage {
     private static final Pattern LOST_OR_ALTERED = Pattern.compile(
-            "checksum mismatch|size mismatch|too short|truncated|bad record length|CURRENT file|No such file or directory",
+            "checksum mismatch|size mismatch|too short|truncated|bad record length|CURRENT file|No such file or directory"
+                    + "|entry in MANIFEST",
             Pattern.CASE_INSENSITIVE);
 
     private Damage() {}
