@@ -9,8 +9,6 @@ import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Range;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
-import java.util.Random;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.NullMarked;
 
 /** Open bugs in what a node keeps on its disk. */
@@ -20,54 +18,6 @@ class DiskIssuesTest extends Script {
 
     DiskIssuesTest() {
         controlNodes = 3;
-    }
-
-    @KnownIssue("the bytes logged on a full disk")
-    void rollbacksTakeNoMoreOfTheReserveThanDeletionsMay() {
-        start(3, 1);
-        Host full = followers(0).getFirst();
-        cluster.hosts().forEach(host -> host.disk().log().setFull(true));
-        full.disk().rows().setFreeingSpace(true);
-        seconds(1);
-        long before = full.inspect().getCountersOrThrow("log_bytes");
-
-        Random random = new Random(1);
-        for (int row = 0; row < 400; row++) {
-            StringBuilder key = new StringBuilder();
-            random.ints(3000, 'A', 'z').forEach(key::appendCodePoint);
-            await(ask(leader(0), rollback(key + "/", timestamp())));
-        }
-        long logged = full.inspect().getCountersOrThrow("log_bytes") - before;
-        cluster.hosts().forEach(host -> host.disk().log().setFull(false));
-        full.disk().rows().setFreeingSpace(false);
-
-        assertThat(logged).as("the bytes logged on a full disk").isLessThan(500_000);
-    }
-
-    @KnownIssue("the markers written on a disk without room")
-    void aLostBucketMakesNoFullNodeWriteMarkers() {
-        retentionMillis = 2000;
-        settings = settings.with(Setting.FENCE_MILLIS, 500).with(Setting.REPAIR_MILLIS, 6000);
-        start(3, 1);
-        Host left = leader(0);
-        List<Host> others = followers(0);
-        IntStream.range(0, 20).forEach(row -> put(row + "/", "v"));
-        left.disk().log().setFreeBytes(0);
-        others.forEach(Host::crash);
-        long before = markers(left);
-        eventually("it is excused", () -> cluster.layout.excused().contains(0));
-        seconds(5);
-        long written = markers(left) - before;
-        left.disk().log().setFull(false);
-        others.forEach(Host::start);
-
-        assertThat(written).as("the markers written on a disk without room").isNotPositive();
-    }
-
-    private static long markers(Host host) {
-        return host.disk().rows().everything(Range.ALL).stream()
-                .filter(RowChange.CommitMarker.class::isInstance)
-                .count();
     }
 
     @KnownIssue("the rows with the deleted value")

@@ -2,14 +2,18 @@ package io.lhstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.core.io.RowChange;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.HoldOrder;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
+import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A full node keeps the room that it needs to free space, and deleting data is enough to get out. */
@@ -146,6 +150,92 @@ class ReserveTest extends Script {
         Response.Code code = await(ask(leader(0), deletion)).getCode();
         await(ask(leader(0), rollback(key, start)));
         return code;
+    }
+
+    @Test
+    void rollbacksTakeNoMoreOfTheReserveThanDeletionsMay() {
+        start(3, 1);
+        Host full = followers(0).getFirst();
+        cluster.hosts().forEach(host -> host.disk().log().setFull(true));
+        full.disk().rows().setFreeingSpace(true);
+        seconds(1);
+        long before = full.inspect().getCountersOrThrow("log_bytes");
+
+        Random random = new Random(1);
+        for (int row = 0; row < 400; row++) {
+            StringBuilder key = new StringBuilder();
+            random.ints(3000, 'A', 'z').forEach(key::appendCodePoint);
+            await(ask(leader(0), rollback(key + "/", timestamp())));
+        }
+        long logged = full.inspect().getCountersOrThrow("log_bytes") - before;
+        cluster.hosts().forEach(host -> host.disk().log().setFull(false));
+        full.disk().rows().setFreeingSpace(false);
+
+        assertThat(logged).as("the bytes logged on a full disk").isLessThan(500_000);
+    }
+
+    @Test
+    void aLostBucketMakesNoFullNodeWriteMarkers() {
+        retentionMillis = 2000;
+        settings = settings.with(Setting.FENCE_MILLIS, 500).with(Setting.REPAIR_MILLIS, 6000);
+        start(3, 1);
+        Host left = leader(0);
+        List<Host> others = followers(0);
+        IntStream.range(0, 20).forEach(row -> put(row + "/", "v"));
+        left.disk().log().setFreeBytes(0);
+        others.forEach(Host::crash);
+        long before = markers(left);
+        eventually("it is excused", () -> cluster.layout.excused().contains(0));
+        seconds(5);
+        long written = markers(left) - before;
+        left.disk().log().setFull(false);
+        others.forEach(Host::start);
+
+        assertThat(written).as("the markers written on a disk without room").isNotPositive();
+    }
+
+    @Test
+    void markersThatRanOutOfRoomAreFinishedBeforeCleanUpGoesOn() {
+        retentionMillis = 2000;
+        settings = settings.with(Setting.FENCE_MILLIS, 500).with(Setting.REPAIR_MILLIS, 6000);
+        start(3, 1);
+        Host left = leader(0);
+        List<Host> others = followers(0);
+        IntStream.range(0, 20).forEach(row -> put(row + "/", "v"));
+        left.disk().log().setFreeBytes(1000);
+        others.forEach(Host::crash);
+        eventually("it is excused", () -> cluster.layout.excused().contains(0));
+        seconds(5);
+        long some = markers(left);
+        left.disk().log().setFull(false);
+        seconds(2);
+        long all = markers(left);
+        others.forEach(Host::start);
+
+        assertThat(some).isBetween(1L, 10L);
+        assertThat(all).isEqualTo(20);
+    }
+
+    @Test
+    void aPrewriteThatComesAfterItsUnmarkedRollbackLeavesNothing() {
+        start(3, 1);
+        put("k/", "kept");
+        cluster.hosts().forEach(host -> host.disk().log().setFull(true));
+        seconds(1);
+        long start = timestamp();
+        await(ask(leader(0), rollback("k/", start)));
+        cluster.hosts().forEach(host -> host.disk().log().setFull(false));
+        seconds(1);
+        assertThat(await(ask(leader(0), prewrite("k/", start, "k/", "late"))).getCode()).isEqualTo(Response.Code.OK);
+
+        eventually("the lock has expired", () -> locks() == 0);
+        assertThat(get("k/")).isEqualTo("kept");
+    }
+
+    private static long markers(Host host) {
+        return host.disk().rows().everything(Range.ALL).stream()
+                .filter(RowChange.CommitMarker.class::isInstance)
+                .count();
     }
 
     @Test

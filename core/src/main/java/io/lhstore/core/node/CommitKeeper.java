@@ -1,26 +1,39 @@
 package io.lhstore.core.node;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Excused;
+import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.Excusal;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When a bucket is {@linkplain Excused excused}, any recent commit may have left a lock there. So before this node
  * removes more versions, it goes through its rows once and leaves a marker for each. Later commits get one as they are
- * applied, if they need it.
+ * applied, if they need it. On a full disk the pass takes its share of the reserve, and then waits for room.
  */
 final class CommitKeeper {
+    /** Beside its key. */
+    private static final int MARKER_BYTES = 32;
+
     private final Context context;
 
     /** The excusal that the rows have durable markers for. A restart goes through them again. */
     private long keptVersion;
 
+    private long begunVersion;
     private boolean passing;
+
+    /** The key from which the pass goes on, if it has stopped for lack of room. */
+    private @Nullable ByteString stoppedAt;
+
+    /** By markers, since the disk last had room. */
+    private long takenBytes;
 
     CommitKeeper(Context context) {
         this.context = context;
@@ -37,10 +50,18 @@ final class CommitKeeper {
     }
 
     void tick() {
-        if (isDue() && !passing) {
+        if (!isDue() || passing) {
+            return;
+        }
+        Excusal excusal = excusal();
+        if (begunVersion != excusal.getVersion()) {
+            begunVersion = excusal.getVersion();
+            stoppedAt = null;
+        }
+        if (stoppedAt == null || hasRoomFor(stoppedAt)) {
             passing = true;
-            Excusal excusal = excusal();
-            context.rows.commits(Range.ALL, commits -> read(commits, excusal));
+            Range rest = new Range(stoppedAt == null ? 0 : Keys.position(stoppedAt), Range.ALL.last());
+            context.rows.commits(rest, commits -> read(commits, excusal));
         }
     }
 
@@ -55,20 +76,43 @@ final class CommitKeeper {
     private void read(Rows.Export commits, Excusal excusal) {
         int bytes = context.settings.getInt(Setting.BATCH_BYTES);
         context.rows.inBulk(_ -> commits.next(bytes), (List<RowChange> rows) -> {
-            if (excusal().getVersion() != excusal.getVersion()) {
-                context.rows.inBulk(_ -> commits.close(), () -> passing = false);
-            } else if (rows.isEmpty()) {
+            if (excusal().getVersion() == excusal.getVersion() && rows.isEmpty()) {
                 context.rows.inBulk(_ -> commits.close(), () -> context.rows.inBulk(Rows::flush, () -> end(excusal)));
-            } else {
-                for (RowChange row : rows) {
-                    if (row instanceof RowChange.CommitMarker marker && marker.start() >= excusal.getSince()) {
-                        context.rows.change(marker);
-                    }
-                }
+            } else if (excusal().getVersion() == excusal.getVersion() && mark(rows, excusal)) {
                 context.rows.afterWritten(() -> read(commits, excusal));
                 context.rows.writeSoon();
+            } else {
+                context.rows.inBulk(_ -> commits.close(), () -> passing = false);
             }
         });
+    }
+
+    /** Returns false if it has stopped for lack of room. */
+    private boolean mark(List<RowChange> rows, Excusal excusal) {
+        for (RowChange row : rows) {
+            if (row instanceof RowChange.CommitMarker marker
+                    && marker.start() >= excusal.getSince()
+                    && (stoppedAt == null || Keys.ORDER.compare(marker.key(), stoppedAt) >= 0)) {
+                if (!hasRoomFor(marker.key())) {
+                    stoppedAt = marker.key();
+                    return false;
+                }
+                takenBytes += bytesOf(marker.key());
+                context.rows.change(marker);
+            }
+        }
+        return true;
+    }
+
+    private boolean hasRoomFor(ByteString key) {
+        if (!context.disk.isFull()) {
+            takenBytes = 0;
+        }
+        return context.reserve.hasRoomForMarkers(takenBytes + bytesOf(key));
+    }
+
+    private static long bytesOf(ByteString key) {
+        return key.size() + MARKER_BYTES;
     }
 
     private void end(Excusal excusal) {

@@ -14,6 +14,8 @@ public final class Reserve {
     /** Below half of the reserve, replicas that catch up may take this share of what is free. */
     private static final int FREE_PER_CAUGHT_UP = 4;
 
+    private static final int FREE_PER_MARKED = 4;
+
     private final long reserveBytes;
     private final DiskWatch disk;
     private final SharedLog log;
@@ -83,6 +85,11 @@ public final class Reserve {
     /** Whether deletions have taken their share, and more must wait until that is won back. */
     public boolean holdsDeletionsBack() {
         return disk.isFull() && log.appendedBytes() - freedAt > freeBytes / FREE_PER_DELETED;
+    }
+
+    /** Whether commit markers may take so many bytes in all, since the disk last had room. */
+    public boolean hasRoomForMarkers(long bytes) {
+        return !disk.isFull() || bytes <= freeBytes / FREE_PER_MARKED;
     }
 
     /** Whether the rest is for clean-up and current work, so that no replica may catch up. */

@@ -215,8 +215,15 @@ final class Cells {
         return conclude(cell, command, lock.getStart(), commit, lock.hasValue() ? lock.getValue() : null, deciding);
     }
 
-    /** Leaves a marker, lock or no lock, so that a late prewrite is refused. */
+    /**
+     * Leaves a marker, lock or no lock, so that a late prewrite is refused. But every put that a full disk refuses is rolled
+     * back, so there a marker that neither ends a lock nor decides is left out. A late lock then expires, as if the rollback were lost.
+     */
     Batch rollBack(Cell cell, long start, boolean deciding) {
+        if (!deciding && !cell.isLockedBy(start) && tenure.needsFullNode()) {
+            tidy(cell);
+            return cell.lastBatch;
+        }
         long lock = cell.isLockedBy(start) ? cell.lockNumber() : 0;
         BucketCommand command = new BucketCommand.Rollback(cell.key, start, lock);
         return conclude(cell, command, start, 0, null, deciding);
