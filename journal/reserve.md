@@ -13,5 +13,4 @@ A full node needs room to free space. `Reserve` limits the two kinds of work tha
 
 ## Not bounded yet
 
-- Rollback markers, and the commit markers that are written when a bucket is excused, take room unchecked.
-- A restart gives catching up a new quarter of what is free.
+- A restart gives catching up, and the pass that marks commits, a new quarter of what is free.

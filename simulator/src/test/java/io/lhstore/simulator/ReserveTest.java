@@ -226,7 +226,8 @@ class ReserveTest extends Script {
         await(ask(leader(0), rollback("k/", start)));
         cluster.hosts().forEach(host -> host.disk().log().setFull(false));
         seconds(1);
-        assertThat(await(ask(leader(0), prewrite("k/", start, "k/", "late"))).getCode()).isEqualTo(Response.Code.OK);
+        assertThat(await(ask(leader(0), prewrite("k/", start, "k/", "late"))).getCode())
+                .isEqualTo(Response.Code.OK);
 
         eventually("the lock has expired", () -> locks() == 0);
         assertThat(get("k/")).isEqualTo("kept");

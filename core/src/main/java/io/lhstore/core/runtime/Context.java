@@ -37,7 +37,8 @@ public final class Context extends PeerContext {
         disk = new DiskWatch(environment, clock, settings);
         Environment watched = environment.with(disk);
         log = new SharedLog(watched, settings, clock, counters);
-        reserve = new Reserve(settings.get(Setting.DISK_RESERVE_BYTES), disk, log, environment.rows(), this::backlogBytes);
+        reserve = new Reserve(
+                settings.get(Setting.DISK_RESERVE_BYTES), disk, log, environment.rows(), this::backlogBytes);
         spill = new SharedSpill(environment, counters, settings.get(Setting.DISK_RESERVE_BYTES));
         rows = new SharedRows(watched, log, layout, settings.get(Setting.BATCH_BYTES));
     }

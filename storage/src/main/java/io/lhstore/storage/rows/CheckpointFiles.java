@@ -89,7 +89,10 @@ public final class CheckpointFiles {
         if (name != null) {
             number++;
         } else if (!skipped) {
-            LOG.warn("{} has no room for a checkpoint of {} bytes: the log is kept meanwhile", folder, checkpoint.size());
+            LOG.warn(
+                    "{} has no room for a checkpoint of {} bytes: the log is kept meanwhile",
+                    folder,
+                    checkpoint.size());
         }
         skipped = name == null;
         return name;
