@@ -112,7 +112,7 @@ final class CommitKeeper {
     }
 
     private static long bytesOf(ByteString key) {
-        return key.size() + MARKER_BYTES;
+        return (long) key.size() + MARKER_BYTES;
     }
 
     private void end(Excusal excusal) {
