@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import math
 import ssl
 import struct
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -83,6 +85,7 @@ class Connection(asyncio.Protocol):
         self._incoming = bytearray()
         self._greeted = False
         self._unsent_bytes = 0
+        self._certified_until = math.inf
         # In ticks, so that an event loop that its program has blocked does not blame the node.
         self._silence = 0
         self._idleness = 0
@@ -144,6 +147,8 @@ class Connection(asyncio.Protocol):
         transport.write(_HEADER.pack(len(body), google_crc32c.value(body)) + body)
 
     def tick(self, generation: int, wanted: bool) -> None:
+        if time.time() > self._certified_until:
+            self.close("its certificate has expired")
         unsent = self._transport.get_write_buffer_size() if self._transport else 0
         self._silence = self._silence + 1 if self._pending and unsent >= self._unsent_bytes else 0
         self._unsent_bytes = unsent
@@ -182,6 +187,8 @@ class Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        if certificate := transport.get_extra_info("peercert"):
+            self._certified_until = ssl.cert_time_to_seconds(certificate["notAfter"])
         self._transport.write(_PREAMBLE)
         self._flush()
 
