@@ -1,6 +1,7 @@
 package io.lhstore.server;
 
 import io.lhstore.core.node.MisconfiguredException;
+import io.lhstore.core.node.RestartException;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.FeatureLevel;
@@ -128,6 +129,8 @@ public final class NodeCommand implements Callable<Integer> {
             NodeServer.run(config);
         } catch (MisconfiguredException | CannotStartYetException e) {
             ProcessEnd.now(refuse(e));
+        } catch (RestartException e) {
+            LoggerFactory.getLogger(NodeCommand.class).error("the node stops: {}", e.getMessage());
         } catch (Throwable failure) {
             LoggerFactory.getLogger(NodeCommand.class).error("the node stops: {}", failure.toString(), failure);
         }
