@@ -98,4 +98,7 @@ Every client committed afterwards. In the second run 11 of the 30 workers failed
 
 Both were stopped for lack of time before their closing check of the history, and the second before its faults. A flood on 600 nodes was not run to its end.
 
+The second run had the oracle on storage nodes, since its control nodes shared a machine. With them `--apart`, it ran to its end: five rounds committed 0, 20, 26, 23 and 22 a second and node.
+Then came dying workers, an oracle failover and a lost machine. No transaction failed, no request was refused a third forward, and none of 385,706 reads was wrong.
+
 Before the fix, the same wake on 600 nodes also had refusals for buckets, nearly all from the two storage nodes that held the oracle's replicas and were swamped. That may explain the 28 above, which can no longer be traced.

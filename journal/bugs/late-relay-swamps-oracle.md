@@ -18,7 +18,9 @@ In a cluster with relays, each client picks a node of its own to stand in. The s
 Fewer pings, and no new batch of timestamps while one is retried, did not end the collapse, and added little to the fix. Neither was kept.
 
 **Still open:** on 600 nodes the stand-ins themselves swamp the oracle for seconds, since only a relay limits its requests in flight to two. [The run](../full-size.md#again-with-040) recovered by itself.
-The same limit for every node of a cluster with relays is the likely cure. It has not been measured, so it is not built. `LateRelayTest` has a test for it that is expected to fail.
+We built the same limit for every node of a cluster with relays, and took it out again: 600 nodes with two requests each are still too many. With it, four rounds had 109 refusals, and without it none, which only shows how much the runs vary.
+The frames showed another cause. That run's three control nodes share a machine, so two of the oracle's replicas were on storage nodes, and those were swamped. With `--apart` nothing was refused, with the limit or without.
+`LateRelayTest` has a test of the missing limit, which is expected to fail.
 
 ## Test
 

@@ -218,15 +218,17 @@ def test_tls_and_a_snapshot_that_outlives_the_retention(tmp_path, cluster, row, 
 
 
 def test_a_connection_ends_when_the_nodes_certificate_does(tmp_path, monkeypatch):
-    with LocalCluster(tmp_path / "tls", "--nodes", "1", "--replicas", "1", "--tls") as secure:
-        with lhstore.connect(secure.addresses, tls=secure.folder / "certs/client") as store:
-            (connection,) = store._store._cluster._connections.values()
-            time.sleep(0.5)
-            assert not connection.closed
+    with (
+        LocalCluster(tmp_path / "tls", "--nodes", "1", "--replicas", "1", "--tls") as secure,
+        lhstore.connect(secure.addresses, tls=secure.folder / "certs/client") as store,
+    ):
+        (connection,) = store._store._cluster._connections.values()
+        time.sleep(0.5)
+        assert not connection.closed
 
-            in_a_century = time.time() + 100 * 365 * 86400
-            monkeypatch.setattr("lhstore._connection.time", SimpleNamespace(time=lambda: in_a_century), raising=False)
-            deadline = time.monotonic() + 20
-            while not connection.closed and time.monotonic() < deadline:
-                time.sleep(0.05)
-            assert connection.trouble == "its certificate has expired"
+        in_a_century = time.time() + 100 * 365 * 86400
+        monkeypatch.setattr("lhstore._connection.time", SimpleNamespace(time=lambda: in_a_century), raising=False)
+        deadline = time.monotonic() + 20
+        while not connection.closed and time.monotonic() < deadline:
+            time.sleep(0.05)
+        assert connection.trouble == "its certificate has expired"

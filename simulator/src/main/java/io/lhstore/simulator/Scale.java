@@ -97,6 +97,9 @@ final class Scale {
         @Option(names = "--cold", description = "The clients wake with no connections, and all code is slow at first.")
         boolean cold;
 
+        @Option(names = "--apart", description = "Relays, and not other control nodes, share a control node's machine.")
+        boolean apart;
+
         @Option(names = "--faults", description = "End with dying workers, a failover and a lost machine.")
         boolean faults;
 
@@ -209,8 +212,10 @@ final class Scale {
     }
 
     private void start() {
-        IntStream.range(0, 3).forEach(i -> cluster.add(Role.CONTROL));
-        IntStream.range(0, shape.nodes / NODES_PER_RELAY).forEach(i -> cluster.add(Role.RELAY));
+        int relays = shape.nodes / NODES_PER_RELAY;
+        int step = shape.apart ? Math.min(nodesPerMachine, 1 + relays / 2) : 1;
+        IntStream.range(0, 3 + relays)
+                .forEach(i -> cluster.add(i % step == 0 && i < 3 * step ? Role.CONTROL : Role.RELAY));
         IntStream.range(0, shape.nodes).forEach(i -> cluster.add(Role.ANY));
         cluster.init(Parameters.newBuilder()
                 .setReplicas(3)
