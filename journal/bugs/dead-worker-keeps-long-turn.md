@@ -1,4 +1,4 @@
-# A dead worker blocked a hot key for as long as it had once been paused (bounded, and open)
+# A dead worker blocked a hot key for as long as it had once been paused
 
 **Found by** a model tester, on ab5d6cda.
 
@@ -6,11 +6,9 @@
 
 **Cause.** The fix for slow functions lengthens a turn by the time that its holder was last away, without bound.
 
-**Fix.** By at most 10 s, which is the longest function that can run three times in the default timeout. To end a turn when its connection closes is
-untried.
+**Fix.** A bound of 10 s came first, and left a gap of 11 s. Now the leader guesses nothing: every turn lasts 1 s from its grant or its last renewal, and
+a live holder renews it. It stops once a run has taken three times as long as its earlier runs together, so a function that hangs lets go.
 
-**Test.** `HotRowsTest.aHolderThatWasOncePausedForLongHoldsTheKeyForElevenSecondsAtMost` failed without the fix.
+**Test.** In `HotRowsTest`: `aHolderThatWasOncePausedForLongAndDiesHoldsTheKeyForOneTurn`, which fails without the fix, and `aFunctionThatHangsInItsTurnLosesIt`.
 
-The script, `known-issues/turns/dead-worker-keeps-long-turn.sh`, still fails, with 11 s in place of 42.
-
-**Cost.** Such a death still costs 11 s, and a function of over 11 s can starve.
+**Cost.** A new message at feature level 4, for each held key every 300 ms. Older clients, and all clients until an upgrade is finished, have turns of 1 s as in 0.3.0.

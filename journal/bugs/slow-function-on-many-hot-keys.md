@@ -1,14 +1,15 @@
-# A slow function on many hot keys times out (open)
+# A slow function on many hot keys timed out
 
 **Found by** a model tester, on ab5d6cda.
 
 **How it showed.** One function of 3 s on 8 keys, each with a fast writer, ran 10 times and timed out.
 
-**Cause.** By reading: an attempt learns of one conflicting key, and each bucket grants the long turn only after one has expired there. So each key
+**Cause.** An attempt learns of one conflicting key, and each bucket grants the long turn only after one has expired there. So each key
 costs two runs.
 
-**Fix.** None yet.
+**Fix.** Turns are [renewed](dead-worker-keeps-long-turn.md), also while their holder waits for the next. A transaction that has run for 1 s takes turns on
+all the keys that it wrote, up to 1,024.
 
-**Test.** `known-issues/turns/slow-function-on-many-hot-keys.sh`, which is expected to fail.
+**Test.** `HotRowsTest.aSlowFunctionOnManyHotKeysRunsTwice`, which fails without the fix, and Python's `test_a_slow_function_keeps_its_turns_on_many_hot_keys`.
 
-**Cost.** None.
+**Cost.** The writers of all those keys wait for its second run, and each turn takes a round trip. With more keys, it finds the hot ones attempt by attempt.

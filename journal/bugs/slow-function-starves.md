@@ -14,6 +14,8 @@ Every turn lasted 1 s. The next holder then committed, which made the slow one's
 
 ## Fix
 
+This was later replaced by [renewals](dead-worker-keeps-long-turn.md).
+
 The leader remembers the tickets whose turns expired (`Overruns`). One that asks again gets a turn that is longer by the time that it was away.
 That needs nothing of the client, so old and Python clients gain too. Not built: renewing a turn, which needs a new message and lets a hung function
 hold the row until its deadline; and doubling the turn, which takes five attempts for a function of 5 s.

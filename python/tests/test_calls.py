@@ -1,6 +1,7 @@
 import asyncio
 import os
 import random
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -157,6 +158,34 @@ def test_tasks_take_turns_on_two_hot_keys(cluster, row):
 
     assert asyncio.run(main()) == [("", b"40")]
     assert len(runs) < 300, "turns save most reruns"
+
+
+def test_a_slow_function_keeps_its_turns_on_many_hot_keys(store, row):
+    rows = [f"{row}{i}" for i in range(20)]
+    runs, done = [], []
+
+    def add(tx, rows):
+        for name in rows:
+            tx.put(name, "", b"%d" % (int(tx.get(name) or 0) + 1))
+
+    def slowly(tx):
+        runs.append(tx)
+        add(tx, rows)
+        time.sleep(2.5)
+
+    def keep_adding(name):
+        while not done:
+            store.transact(lambda tx: add(tx, [name]))
+            time.sleep(0.2)
+
+    with ThreadPoolExecutor(len(rows)) as pool:
+        fast = pool.map(keep_adding, rows)
+        try:
+            store.transact(slowly)
+        finally:
+            done.append(True)
+        list(fast)
+    assert 2 <= len(runs) <= 3
 
 
 @pytest.mark.filterwarnings("ignore:.*fork")

@@ -199,14 +199,17 @@ class Attempt:
         request = Request(timestamp=self._start)
         order = request.coordinate
         held: set[Key] = set()
+        if turns:
+            turns.ran()
         if turns and (turns.wanted or self._contended):
             turns.wanted &= values.keys()
             turns.release(turns.held - turns.wanted)
             doomed = [key for key in self._contended if key in values and turns.want(key, self._start)]
             if doomed:
+                turns.want_all_if_costly(values, self._start)
                 self.new_turn = True
                 raise ConflictError(f"others are queueing to write {doomed[0]}")
-            held, turns.held = turns.held, set()
+            held = turns.held
             order.ticket = turns.ticket
         keys = self._writes.primary_first(held, self._start)
         add = order.commit.writes.add
@@ -220,9 +223,13 @@ class Attempt:
                 write.turn = True
         response = await self._cluster.commit(request, self._generation, keys[0], deadline)
         if response.code == OK:
+            if turns:
+                # A commit ends its turns by itself.
+                turns.held = set()
             return int(response.timestamp)
         if turns and response.coordinated.HasField("refused"):
             self.new_turn = turns.want(keys[response.coordinated.refused], self._start)
+            self.new_turn |= turns.want_all_if_costly(values, self._start)
         raise failure(response)
 
     def _open_writes(self) -> Writes:
@@ -280,6 +287,8 @@ class Attempt:
             async with _held(self._admission, deadline):
                 response = await self._ask_for_start(request, deadline)
         self._hold(response.timestamp)
+        if turns:
+            turns.run()
         return response
 
     async def _ask_for_start(self, request: Message, deadline: float) -> Message:

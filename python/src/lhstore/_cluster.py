@@ -55,6 +55,7 @@ class Cluster:
         #: The cluster's id, which each recovery changes. 0 until a node has answered.
         self.generation = 0
         self.earlier_generations: set[int] = set()
+        self.feature_level = 0
         #: Of the timestamps that the store was issued: the lowest of this generation, the highest of all, and the
         #: highest from earlier generations, whose oracle may have been ahead of this one's.
         self._lowest_issued = math.inf
@@ -131,13 +132,14 @@ class Cluster:
                     raise RefusedError(trouble)
             if self._closed:
                 raise UnavailableError("the store was closed")
-            if self.now() - now >= patience * _COORDINATOR_SHARE:
+            if held := self.now() - now >= patience * _COORDINATOR_SHARE:
                 patience *= 1.5
             if response is not None and response.coordinated.start_delay_millis:
                 delay = response.coordinated.start_delay_millis / 1000 * random.uniform(0.5, 1.5)
                 await asyncio.sleep(min(delay, deadline - self.now()))
                 request.coordinate.waited = True
-            else:
+            elif not (held and request.coordinate.read.turns):
+                # One that has waited for a turn would be out of the queue while it backed off.
                 failures += 1
                 await back_off(failures)
             if self._closed or (now := self.now()) >= deadline:
@@ -206,6 +208,7 @@ class Cluster:
 
     def _believe(self, frame: Message) -> bool:
         if frame.cluster in (self.generation, 0):
+            self.feature_level = max(self.feature_level, frame.cluster_level)
             return True
         earlier = {generation.parent for generation in frame.lineage.generations}
         if self.generation:

@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 /** The bounds of a request to a coordinator. Each step that it then takes is checked again, as any client's is. */
 final class CoordinateChecks {
     private static final int READ_KEYS = 1024;
-    private static final int TURNS = 16;
 
     private CoordinateChecks() {}
 
@@ -28,12 +27,15 @@ final class CoordinateChecks {
             case COMMIT -> writes(order.getCommit().getWritesList());
             case OUTCOME -> key(order.getOutcome().getPrimary());
             case RELEASE -> turns(order.getRelease().getTurnsList(), order);
+            case RENEW -> turns(order.getRenew().getTurnsList(), order);
             case NODES, STEP_NOT_SET -> null;
         };
     }
 
     private static @Nullable String turns(List<KeyName> keys, Coordinate order) {
-        return keys.isEmpty() || Validation.isTimestamp(order.getTicket()) ? keys(keys, TURNS) : "turns need a ticket";
+        return keys.isEmpty() || Validation.isTimestamp(order.getTicket())
+                ? keys(keys, Limits.TURNS)
+                : "turns need a ticket";
     }
 
     private static @Nullable String page(Coordinate.Page page) {

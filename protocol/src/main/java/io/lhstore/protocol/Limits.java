@@ -27,7 +27,11 @@ public final class Limits {
     /** The most timestamps in one request. */
     public static final int TIMESTAMP_BATCH = 1 << 16;
 
+    /** Turns are renewed as often. */
     public static final int LOCK_RENEWAL_MILLIS = 300;
+
+    /** The most keys on which one transaction takes turns. */
+    public static final int TURNS = 1024;
 
     /** How long the oracle remembers an open snapshot. Clients repeat theirs several times in this period. */
     public static final int SNAPSHOT_HOLD_MILLIS = 10_000;

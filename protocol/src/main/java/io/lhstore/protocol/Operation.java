@@ -20,6 +20,7 @@ public enum Operation {
     ROLLBACK(Target.BUCKET, Stage.FINISH, Access.CLIENT, 1, Validation::keyed),
     CHECK(Target.BUCKET, Stage.OTHER, Access.CLIENT, 1, Validation::keyed),
     RENEW(Target.BUCKET, Stage.OTHER, Access.CLIENT, 1, Validation::keyed),
+    RENEW_TURN(Target.BUCKET, Stage.OTHER, Access.CLIENT, 4, Validation::keyed),
     ASK_BACKLOG(Target.BUCKET, Stage.READ, Access.CLIENT, 2, Validation::askBacklog),
 
     TIMESTAMPS(Target.ORACLE, Stage.OTHER, Access.CLIENT, 1, Validation::timestamps),
@@ -115,7 +116,7 @@ public enum Operation {
             case COMMIT -> COMMIT;
             case ROLLBACK -> ROLLBACK;
             case CHECK -> CHECK;
-            case RENEW -> RENEW;
+            case RENEW -> request.getRenew().getTurn() ? RENEW_TURN : RENEW;
             case TURN -> TURN;
             case TIMESTAMPS -> TIMESTAMPS;
             case FETCH_TABLE -> request.getFetchTable().getConfirmed() ? CONFIRM_TABLE : FETCH_TABLE;

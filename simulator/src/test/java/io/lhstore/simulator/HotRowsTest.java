@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Many workers update the same rows over and over. Times are simulated, so they are the same on every machine. */
@@ -22,6 +23,7 @@ class HotRowsTest extends Script {
 
     private final List<CompletableFuture<?>> loops = new ArrayList<>();
     private long end;
+    private int mostRuns;
 
     @Test
     void turnsCommitMoreThanBackOffWithAFarShorterLongestWait() {
@@ -187,32 +189,88 @@ class HotRowsTest extends Script {
     }
 
     @Test
-    void aHolderThatWasOncePausedForLongHoldsTheKeyForElevenSecondsAtMost() {
+    void slowFunctionsOnOneKeyRunTwiceAndCommitInOrder() {
+        start(3, 2);
+        end = world.now() + 40 * SECOND;
+        LongSummaryStatistics slow = new LongSummaryStatistics();
+        for (int i = 0; i < 3; i++) {
+            Client client = client();
+            loops.add(on(client, () -> repeat(client, slow, 3 * SECOND, List.of(A))));
+            world.run(700 * MILLI);
+        }
+        finish();
+
+        assertThat(mostRuns).isEqualTo(2);
+        assertThat(slow.getMax()).isLessThan(13 * SECOND);
+    }
+
+    @Test
+    void aSlowFunctionOnManyHotKeysRunsTwice() {
+        start(3, 8);
+        end = world.now() + 10 * SECOND;
+        String[] keys = IntStream.range(0, 24).mapToObj(i -> "hot" + i + "/").toArray(String[]::new);
+        for (String key : keys) {
+            increment(1, Options.DEFAULT, 100 * MILLI, key);
+        }
+        LongSummaryStatistics slow = increment(1, Options.DEFAULT, 3 * SECOND, keys);
+        finish();
+
+        assertThat(slow.getMax()).as("two runs, and a wait for each key").isLessThan(9 * SECOND);
+    }
+
+    @Test
+    void aHolderThatWasOncePausedForLongAndDiesHoldsTheKeyForOneTurn() {
         start(3, 1);
         long ticket = timestamp();
         send(turn(A, ticket, false));
         world.run(40 * SECOND);
         send(turn(A, ticket, false));
-        long died = world.now();
 
-        while (await(ask(leader(0), turn(A, ticket + 1, false))).getCode() != Response.Code.OK) {
-            assertThat(world.now() - died).isLessThan(11_500 * MILLI);
-        }
+        assertThat(waitForTurn(ticket + 1)).isBetween(SECOND, 1200 * MILLI);
     }
 
     @Test
-    void aSlowHolderThatDiesHoldsTheKeyForItsLastAttemptsTimeAndOneTurn() {
+    void aTurnLastsWhileItsHolderRenewsItAndYieldsOnlyToAnOlderTicket() {
         start(3, 1);
         long ticket = timestamp();
         send(turn(A, ticket, false));
-        world.run(3 * SECOND);
-        send(turn(A, ticket, false));
-        long died = world.now();
-
-        while (await(ask(leader(0), turn(A, ticket + 1, false))).getCode() != Response.Code.OK) {
-            assertThat(world.now() - died).isLessThan(5 * SECOND);
+        for (int i = 0; i < 10; i++) {
+            world.run(300 * MILLI);
+            send(request(A, ticket).setRenew(Request.Renew.newBuilder().setTurn(true)));
         }
-        assertThat(world.now() - died).isBetween(4 * SECOND, 4500 * MILLI);
+        assertThat(counter("turns_expired")).isZero();
+        assertThat(await(ask(leader(0), lockWithTurn(A, timestamp()))).getCode())
+                .isEqualTo(Response.Code.CONFLICT);
+
+        assertThat(waitForTurn(ticket + 1)).isBetween(900 * MILLI, 1200 * MILLI);
+        assertThat(await(ask(leader(0), lockWithTurn(A, ticket))).getCode()).isEqualTo(Response.Code.OK);
+        send(commit(A, ticket, timestamp()));
+    }
+
+    @Test
+    void aFunctionThatHangsInItsTurnLosesIt() {
+        start(3, 1);
+        Client client = client();
+        CompletableFuture<Void> hang = new CompletableFuture<>();
+        Programs.Program program = (self, txn) -> txn.get(List.of(A))
+                .thenRun(() -> txn.write(A, "hung" + ++mostRuns))
+                .thenCompose(written -> mostRuns == 1 ? client.sleep(100 * MILLI) : hang);
+        loops.add(on(client, () -> new Worker(client, false).transact(program, true)));
+        world.run(50 * MILLI);
+        increment(1, Options.DEFAULT, 0, A);
+        until("it runs again", () -> mostRuns == 2);
+
+        assertThat(waitForTurn(timestamp())).isBetween(900 * MILLI, 1500 * MILLI);
+        await(on(client, () -> CompletableFuture.completedFuture(hang.complete(null))));
+        finish();
+    }
+
+    private long waitForTurn(long ticket) {
+        long began = world.now();
+        while (await(ask(leader(0), turn(A, ticket, false))).getCode() != Response.Code.OK) {
+            assertThat(world.now() - began).isLessThan(60 * SECOND);
+        }
+        return world.now() - began;
     }
 
     private void finish() {
@@ -239,7 +297,9 @@ class HotRowsTest extends Script {
     private CompletableFuture<Void> incrementOnce(
             Client client, LongSummaryStatistics waits, long think, List<String> keys) {
         long began = world.now();
+        int[] runs = {0};
         Programs.Program program = (self, txn) -> txn.get(keys)
+                .whenComplete((values, failure) -> mostRuns = Math.max(mostRuns, ++runs[0]))
                 .thenAccept(values -> keys.forEach(key ->
                         txn.write(key, String.valueOf(Long.parseLong(values.getOrDefault(key, "0")) + 1))))
                 .thenCompose(written -> think == 0 ? CompletableFuture.completedFuture(null) : client.sleep(think));

@@ -10,9 +10,19 @@ final class Attempts {
     /** With turns, so many failures on keys that it had already met are bad luck. More call for backing off too. */
     private static final int FREE_FAILURES = 2;
 
+    /** A function that takes this many times as long as all its earlier runs together may hang, and loses its turns. */
+    private static final int HUNG_FACTOR = 3;
+
+    /** Once its runs have taken this long, it is cheaper to wait for turns that it may not need than to run again. */
+    private static final int COSTLY_MILLIS = 1000;
+
+    private static final long NOT_YET = Long.MIN_VALUE;
+
     final Turns turns;
     private final Engine engine;
     private long deadline;
+    private long runningSince = NOT_YET;
+    private long ranMillis;
     private int failures;
     private boolean admitted;
     private boolean ended;
@@ -35,6 +45,21 @@ final class Attempts {
         });
     }
 
+    /** The first run counts from its snapshot, since no conflict can come of what it did before. */
+    void run() {
+        runningSince = engine.timers.now();
+    }
+
+    /** The function has returned, and its commit may take until then. */
+    void ran(long commitDeadline) {
+        ranMillis += runningSince == NOT_YET ? 0 : engine.timers.now() - runningSince;
+        turns.keepUntil(commitDeadline);
+    }
+
+    boolean isCostly() {
+        return ranMillis >= COSTLY_MILLIS;
+    }
+
     /** @param newTurn whether the next attempt will hold a turn that the last one lacked */
     CompletableFuture<Txn> next(boolean newTurn, Throwable failure) {
         if (engine.timers.now() >= deadline) {
@@ -55,6 +80,8 @@ final class Attempts {
                 throw new CompletionException(new ConflictException(failure.getMessage() + "; waiting to try again: "
                         + Engine.cause(refusal).getMessage()));
             }
+            run();
+            turns.keepUntil(runningSince + Math.min(HUNG_FACTOR * ranMillis, engine.options.timeoutMillis()));
             Txn next = new Txn(engine, this, null);
             if (start != 0) {
                 next.startAt(start);

@@ -7,6 +7,7 @@ import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.Statistics;
 import io.lhstore.client.StoreException;
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -40,6 +41,7 @@ public final class Engine {
 
     private final Peers peers;
     private final Router router;
+    private boolean onNode;
 
     public Engine(KnownCluster cluster, Options options, long seed, Transport transport) {
         Random random = new Random(seed);
@@ -241,6 +243,12 @@ public final class Engine {
     /** For an engine that runs on a node. */
     void leaveRoutingTo(String address) {
         router.leaveTo(peers.at(address));
+        onNode = true;
+    }
+
+    /** Whether it can't reach a node that would mistake it. An engine's own node refuses what comes too early. */
+    boolean maySend(Operation operation) {
+        return onNode || featureLevel() >= operation.featureLevel();
     }
 
     /** The table as far as this client has fetched it. */

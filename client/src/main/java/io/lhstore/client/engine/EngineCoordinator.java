@@ -109,7 +109,10 @@ public final class EngineCoordinator implements Coordinator {
             answer.accept(refusal(Code.OVERLOADED, "the node has no room to coordinate more"));
             return;
         }
-        int keys = 1 + order.getRead().getKeysCount() + order.getCommit().getWritesCount();
+        int keys = 1
+                + order.getRead().getKeysCount()
+                + order.getRead().getTurnsCount()
+                + order.getCommit().getWritesCount();
         long bytes = request.getSerializedSize() + (long) KEY_OVERHEAD_BYTES * (keys - 1);
         heldKeys += keys;
         heldBytes += bytes;
@@ -143,6 +146,11 @@ public final class EngineCoordinator implements Coordinator {
                         .releaseAll();
                 yield CompletableFuture.completedFuture(Response.newBuilder());
             }
+            case RENEW -> {
+                Turns.held(engine, order.getTicket(), keys(order.getRenew().getTurnsList()))
+                        .renewAll();
+                yield CompletableFuture.completedFuture(Response.newBuilder());
+            }
             case COMMIT, NODES, STEP_NOT_SET ->
                 CompletableFuture.completedFuture(refusal(Code.UNSUPPORTED, "the node does not know this step"));
         };
@@ -163,6 +171,8 @@ public final class EngineCoordinator implements Coordinator {
                 .whenComplete((found, failure) -> {
                     if (failure != null) {
                         turns.releaseAll();
+                    } else {
+                        turns.used();
                     }
                 });
     }

@@ -2,8 +2,12 @@ package io.lhstore.client.engine;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,11 +20,12 @@ import java.util.concurrent.CompletableFuture;
  * who tries next, never who commits.
  *
  * <p>With only one turn, a transaction with two hot keys would be refused at each in turn for ever. So it takes them
- * all, in key order, which rules out deadlock.
+ * all, in key order, which rules out deadlock. It renews them as it does its locks, so only a dead or hung holder
+ * loses one.
  */
 final class Turns {
-    /** A transaction that conflicts on more keys than this can't take their turns before the first expires. */
-    private static final int MOST_KEYS = 16;
+    /** With more keys than this, the first turn would expire before the last was taken. */
+    private static final int MOST_KEYS_UNRENEWED = 16;
 
     private final Engine engine;
     private final NavigableSet<ByteString> wanted = new TreeSet<>(Keys.ORDER);
@@ -29,6 +34,9 @@ final class Turns {
     private final Map<ByteString, Long> held = new LinkedHashMap<>();
     /** The start of the first attempt: the oldest goes first, so nobody starves. */
     private long ticket;
+
+    private long keptUntil;
+    private boolean renewing;
 
     Turns(Engine engine) {
         this.engine = engine;
@@ -47,7 +55,22 @@ final class Turns {
         if (ticket == 0) {
             ticket = start;
         }
-        return wanted.size() < MOST_KEYS && wanted.add(key);
+        return wanted.size() < mostKeys() && wanted.add(key);
+    }
+
+    /** For one that can't afford to find its hot keys one attempt at a time. Returns whether any is new. */
+    boolean wantAll(Collection<ByteString> keys, long start) {
+        boolean any = false;
+        if (keys.size() <= mostKeys()) {
+            for (ByteString key : keys) {
+                any |= !Notices.isInternal(key) && want(key, start);
+            }
+        }
+        return any;
+    }
+
+    private int mostKeys() {
+        return engine.maySend(Operation.RENEW_TURN) ? Limits.TURNS : MOST_KEYS_UNRENEWED;
     }
 
     /** What a prewrite of this key shows. */
@@ -64,6 +87,7 @@ final class Turns {
     CompletableFuture<Long> acquire(long deadline) {
         CompletableFuture<Long> all = CompletableFuture.completedFuture(0L);
         Runnable waited = engine.restraint.waiting();
+        keepUntil(deadline);
         for (ByteString key : wanted) {
             all = all.thenCompose(previous -> await(key, deadline)).thenApply(granted -> {
                 engine.tally.turns++;
@@ -83,6 +107,32 @@ final class Turns {
         });
     }
 
+    /** Renews the turns that it holds, now or later, until then. */
+    void keepUntil(long time) {
+        keptUntil = time;
+        if (!renewing && !wanted.isEmpty()) {
+            renewing = true;
+            engine.timers.after(Limits.LOCK_RENEWAL_MILLIS, this::keep);
+        }
+    }
+
+    private void keep() {
+        renewing = false;
+        if (engine.timers.now() < keptUntil) {
+            renewAll();
+            keepUntil(keptUntil);
+        }
+    }
+
+    void renewAll() {
+        if (engine.maySend(Operation.RENEW_TURN)) {
+            Request.Renew renew = Request.Renew.newBuilder().setTurn(true).build();
+            held.keySet()
+                    .forEach(
+                            key -> engine.calls.post(Engine.request(key, ticket).setRenew(renew), true));
+        }
+    }
+
     /** Gives up the keys that this attempt turns out not to write. */
     void keepOnly(Writes writes) {
         wanted.removeIf(key -> !writes.view().containsKey(key));
@@ -94,14 +144,15 @@ final class Turns {
         }
     }
 
-    /** A commit ends its turns by itself. */
+    /** A commit ends its turns by itself, and a thin client looks after those that were taken for it. */
     void used() {
         held.clear();
+        keptUntil = Long.MIN_VALUE;
     }
 
     void releaseAll() {
         held.keySet().forEach(this::release);
-        held.clear();
+        used();
     }
 
     private void release(ByteString key) {

@@ -43,6 +43,7 @@ public final class Txn {
     /** The keys of its first read, if a node took that. */
     private List<ByteString> delegated = List.of();
 
+    private Set<ByteString> written = Set.of();
     private long generation;
     private boolean committing;
     private boolean closed;
@@ -100,6 +101,9 @@ public final class Txn {
 
     private long hold(long timestamp) {
         generation = engine.calls.cluster();
+        if (attempts != null && ticket != null) {
+            attempts.run();
+        }
         if (!closed) {
             engine.oracle.hold(this, timestamp);
         }
@@ -255,6 +259,10 @@ public final class Txn {
         beaten = false;
         long deadline = engine.deadline();
         Set<ByteString> keys = writes.view().keySet();
+        written = keys;
+        if (attempts != null) {
+            attempts.ran(deadline);
+        }
         return roomAfterStart(keys, deadline)
                 .thenCompose(ready -> start(keys, deadline))
                 .thenCompose(timestamp -> writes.view().isEmpty()
@@ -321,6 +329,9 @@ public final class Txn {
         boolean skippedPrewrites = committing && commit == null;
         ByteString key = commit == null ? null : commit.contendedKey();
         boolean newTurn = skippedPrewrites || (key != null && engine.options.turns() && turns.want(key, start.join()));
+        if (engine.options.turns() && failure instanceof ConflictException && attempts.isCostly()) {
+            newTurn |= turns.wantAll(written, start.join());
+        }
         return attempts.next(newTurn, failure);
     }
 

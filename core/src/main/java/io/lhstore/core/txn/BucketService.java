@@ -100,7 +100,13 @@ public final class BucketService implements Service {
                 marks.scan(ByteString.EMPTY, request.getTimestamp());
                 jobs.serveBacklog(call);
             }
-            case RENEW -> primaries.renew(call);
+            case RENEW -> {
+                if (request.getRenew().getTurn()) {
+                    cells.turns.renew(cells.find(request.getKey()), call);
+                } else {
+                    primaries.renew(call);
+                }
+            }
             case TURN -> cells.turns.serve(cells.obtain(request.getKey()), call);
             default -> throw new IllegalArgumentException("not for a bucket: " + request.getOperationCase());
         }

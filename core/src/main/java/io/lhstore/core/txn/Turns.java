@@ -12,10 +12,12 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Advisory turns on contended keys, oldest ticket first. A transaction that takes its snapshot during its turn can't
- * lose the key, so no round of a hot row is wasted. Turns live in the leader's memory, and no promise rests on them.
+ * lose the key, so no round of a hot row is wasted. A turn lasts for as long as its holder renews it. Turns live in the
+ * leader's memory, and no promise rests on them.
  */
 final class Turns {
     /** @param grantMet the last grant before the call arrived */
@@ -24,7 +26,6 @@ final class Turns {
     static final class Queue {
         private final NavigableMap<Long, Waiter> waiting = new TreeMap<>();
         private long holder;
-        private long grantedAt;
         private long expiresAt;
         /** A random number that names the last grant. */
         private long grant;
@@ -38,7 +39,6 @@ final class Turns {
     private final Consumer<Cell> onIdle;
     private final long turnMillis;
     private final List<Cell> contended = new ArrayList<>();
-    private final Overruns overruns = new Overruns();
 
     Turns(Context context, Consumer<Cell> onWanted, Consumer<Cell> onIdle) {
         this.onWanted = onWanted;
@@ -68,19 +68,28 @@ final class Turns {
             if (cell.lock != null || isContended(cell)) {
                 context.hotRows.conflicts().count(cell.key);
             }
-            overruns.asked(ticket, context.now());
             queue.waiting.put(ticket, new Waiter(call, queue.grant));
             onWanted.accept(cell);
         }
         grant(cell, queue);
     }
 
+    /** It never gives a turn, since it may come after the commit that ended one. */
+    void renew(@Nullable Cell cell, Call call) {
+        if (cell != null
+                && cell.turns != null
+                && cell.turns.holder == call.request().getTimestamp()) {
+            cell.turns.expiresAt = context.now() + turnMillis;
+        }
+        call.reply(Code.OK);
+    }
+
     /**
-     * Whether a prewrite with this ticket, or 0 for none, must give way. An expired turn still counts: if it didn't,
-     * transactions that all outlast their turns would refuse each other for ever.
+     * Whether a prewrite with this ticket, or 0 for none, must give way. An expired turn still counts against a younger
+     * holder: if it didn't, transactions that all outlast their turns would refuse each other for ever.
      */
     static boolean excludes(Cell cell, long ticket) {
-        return cell.turns != null && cell.turns.holder != 0 && ticket == 0;
+        return cell.turns != null && cell.turns.holder != 0 && (ticket == 0 || ticket > cell.turns.holder);
     }
 
     /** Asking again keeps the place, since that goes by the ticket. */
@@ -107,7 +116,7 @@ final class Turns {
         }
     }
 
-    /** A turn is granted only on an unlocked key, so the lock that went was the holder's, if there is one. */
+    /** A turn is granted only on an unlocked key, so the lock that went was the holder's or an older one's. */
     void unlocked(Cell cell) {
         if (cell.turns != null) {
             cell.turns.holder = 0;
@@ -118,7 +127,6 @@ final class Turns {
 
     void tick() {
         contended.removeIf(this::expire);
-        overruns.forgetOld(context.now());
     }
 
     /** Returns true if the key is contended no more. */
@@ -126,7 +134,6 @@ final class Turns {
         Queue queue = cell.turns;
         if (queue != null && queue.holder != 0 && cell.lock == null && context.now() > queue.expiresAt) {
             context.count(Counter.TURNS_EXPIRED);
-            overruns.expired(queue.holder, queue.grantedAt);
             unlocked(cell);
         }
         if (isContended(cell)) {
@@ -142,8 +149,7 @@ final class Turns {
             Waiter next = queue.waiting.pollFirstEntry().getValue();
             if (!next.call.isAnswered()) {
                 queue.holder = next.call.request().getTimestamp();
-                queue.grantedAt = context.now();
-                queue.expiresAt = context.now() + turnMillis + overruns.extraMillis(queue.holder);
+                queue.expiresAt = context.now() + turnMillis;
                 context.count(Counter.TURNS);
                 long start = next.grantMet == queue.grant ? 0 : queue.spare;
                 queue.grant = context.random.nextLong() | 1;
