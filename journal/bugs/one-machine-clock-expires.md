@@ -15,3 +15,4 @@ seconds old.
 
 A tester of the fix reported that cost as a regression: three nodes on one machine expired nothing once a second machine had died. It stays, since the other
 way deletes keys early. `status` is unhealthy meanwhile, and its advice, to start or remove the dead node, ends the wait.
+It did not say that anything waited. It now names expiry as work that stands still, if there is a rule or a hold. `ExpiryHoldupTest` failed without that.

@@ -25,6 +25,7 @@ final class ClusterClock {
 
     private long wall;
     private long readAt;
+    private boolean lacksWitness;
 
     ClusterClock(Layout layout, Settings settings, long now) {
         this.layout = layout;
@@ -51,6 +52,11 @@ final class ClusterClock {
         return wall;
     }
 
+    /** Whether the time stands still because too few machines are live. */
+    boolean lacksWitness() {
+        return lacksWitness;
+    }
+
     /** From any origin. It never steps, and runs as fast as the slower of this node's clock and most nodes'. */
     long steadyMillis() {
         return steady.millis();
@@ -71,7 +77,8 @@ final class ClusterClock {
         }
         long machines = members.stream().map(Member::getMachine).distinct().count();
         int liveNodes = live.values().stream().mapToInt(List::size).sum();
-        return live.isEmpty() || live.size() < Math.min(2, machines) || liveNodes < Math.min(2, members.size())
+        lacksWitness = live.size() < Math.min(2, machines) || liveNodes < Math.min(2, members.size());
+        return live.isEmpty() || lacksWitness
                 ? 0
                 : lowerMiddle(
                         live.values().stream().map(ClusterClock::lowerMiddle).toList());

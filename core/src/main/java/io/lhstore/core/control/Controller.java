@@ -198,7 +198,7 @@ public final class Controller {
         }
         safePoint.hearCollectable(collectable.beside(Pins.oldest(holds.all(), jobs.all())));
         safePoint.advance(plan, now);
-        holdups.review(isOracleSilent(), oracleWaits);
+        holdups.review(isOracleSilent(), oracleWaits, clock.lacksWitness() && hasAnythingToExpire());
         return delta();
     }
 
@@ -259,6 +259,10 @@ public final class Controller {
     /** A new leader knows no time at first, and an earlier one is a bound too. */
     private long writtenMillis() {
         return clock.wallMillis() != 0 ? clock.wallMillis() : layout.writtenMillis();
+    }
+
+    private boolean hasAnythingToExpire() {
+        return !holds.all().isEmpty() || jobs.hasRule();
     }
 
     /** Time in which this node was paused, or its clock jumped, is not silence of the others. */

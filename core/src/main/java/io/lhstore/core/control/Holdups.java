@@ -50,7 +50,7 @@ final class Holdups {
         return holdups;
     }
 
-    void review(boolean oracleSilent, boolean oracleWaits) {
+    void review(boolean oracleSilent, boolean oracleWaits, boolean expiryLacksWitness) {
         if (plan.now() < nextReview) {
             return;
         }
@@ -70,6 +70,9 @@ final class Holdups {
                     () -> "the oracle has a new leader, which waits to hear of the open snapshots");
         } else if (safePoint.collectable() > 1) {
             watch(Work.CLEAN_UP, 0, safePoint.collectable(), this::whyNothingExpires);
+        }
+        if (expiryLacksWitness) {
+            watch(Work.EXPIRY, 0, 0, this::whyNoWitness);
         }
         if (splitter.wanted() > plan.image()) {
             watch(Work.SPLITS, 0, plan.image(), this::whyNoSplit);
@@ -139,6 +142,11 @@ final class Holdups {
     private String whyNothingExpires() {
         return "the snapshot at timestamp " + safePoint.collectable()
                 + " is still open or held: `lhstore top` shows by whom";
+    }
+
+    private String whyNoWitness() {
+        return "only one machine's clock is live, so no key expires and no hold ends. Start or remove "
+                + name(roster.all(), host -> !host.live && !host.removed());
     }
 
     private String whyNoSplit() {

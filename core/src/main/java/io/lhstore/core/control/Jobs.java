@@ -136,6 +136,10 @@ final class Jobs {
                 && !SweepPlans.goesOnWith(rival.getSweep(), wanted.getSweep().getTask());
     }
 
+    boolean hasRule() {
+        return jobs.stream().anyMatch(Jobs::isRunningRule);
+    }
+
     private static boolean isRunningRule(ClusterJob.Builder job) {
         return SweepPlans.isRunning(job) && SweepPlans.isRule(job.getSweep().getTask());
     }
