@@ -33,6 +33,7 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -156,7 +157,7 @@ final class NodeServer {
 
         long eighth = settings.get(Setting.ERASE_MILLIS) / 8;
         loop.scheduleWithFixedDelay(
-                () -> loop.guard(() -> eraseDamaged(node, Instant.now().minusMillis(6 * eighth))),
+                () -> loop.guard(() -> reviewDamaged(node, Instant.now().minusMillis(6 * eighth))),
                 Math.min(eighth, 60_000),
                 Math.min(eighth, 60_000),
                 TimeUnit.MILLISECONDS);
@@ -164,7 +165,7 @@ final class NodeServer {
         loop.scheduleWithFixedDelay(
                 () -> loop.guard(() -> {
                     if (node.needsRoomOfDamagedData()) {
-                        eraseDamaged(Instant.MAX);
+                        eraseDamaged(node, Instant.MAX);
                     }
                 }),
                 1,
@@ -210,25 +211,26 @@ final class NodeServer {
     }
 
     /** It holds values that may be deleted by now. But until the node is refilled, it may be the only copy of others. */
-    private void eraseDamaged(Node node, Instant before) {
+    private void reviewDamaged(Node node, Instant before) {
         NodeInfo info = node.inspect(Request.Inspect.getDefaultInstance());
-        if (info.getCluster() != 0 && !info.getRefilling()) {
-            eraseDamaged(before);
-        }
+        eraseDamaged(node, info.getCluster() != 0 && !info.getRefilling() ? before : Instant.MIN);
     }
 
-    private void eraseDamaged(Instant before) {
+    private void eraseDamaged(Node node, Instant before) {
         workers.run(
                 Lane.BULK,
                 () -> {
+                    Optional<Instant> since = Optional.empty();
                     try {
+                        since = folder.damagedSince();
                         folder.eraseDamaged(before);
+                        since = folder.damagedSince();
                     } catch (IOException e) {
                         LOG.warn("cannot delete the damaged data: {}", e.toString());
                     }
-                    return before;
+                    return since.map(at -> at.until(Instant.now()).toMillis()).orElse(0L);
                 },
-                _ -> {});
+                node::observeDamagedAge);
     }
 
     /** On SIGTERM. It hangs up first, since Linux closes a process's sockets only after freeing its memory. */

@@ -1,6 +1,7 @@
 package io.lhstore.server;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -8,6 +9,7 @@ import io.lhstore.client.ConflictException;
 import io.lhstore.client.Key;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
+import io.lhstore.storage.DataFolder;
 import io.lhstore.storage.os.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -80,6 +82,25 @@ class DeletedMeansGoneTest {
         writers.awaitCommits(100);
         awaitGone(folder);
         writers.stopAndCheck(store);
+    }
+
+    @Test
+    void damagedDataStaysWhileItMayBeTheLastCopyAndHealthSaysSo() throws Exception {
+        LocalCluster cluster = LocalCluster.at(folder)
+                .up(LocalCluster.Options.forTests().nodes(3).set(Map.of("erase-millis", "2000")));
+        store = cluster.builder().connect();
+        List.of(1, 2, 3).forEach(cluster::kill);
+        Path damaged = DataFolder.setAside(cluster.data(1));
+        cluster.start(1);
+
+        await().atMost(PATIENCE)
+                .ignoreExceptions()
+                .until(() -> Probe.page(cluster.address(1), "/health").body().contains("erasure has missed"));
+        assertThat(damaged).isNotEmptyDirectory();
+
+        List.of(2, 3).forEach(cluster::start);
+        await().atMost(PATIENCE).until(() -> Files.notExists(damaged));
+        store.admin().awaitHealthy();
     }
 
     private byte[] secret(int bytes) {

@@ -21,6 +21,7 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -112,12 +113,18 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
-    /** Deletes what was {@linkplain #setAside set aside} before that time. */
-    public void eraseDamaged(Instant before) throws IOException {
+    /** When the damaged data was {@linkplain #setAside set aside}, if there is any. */
+    public Optional<Instant> damagedSince() throws IOException {
         Path damaged = lock.folder.resolve(DAMAGED);
-        if (Files.exists(damaged)
-                && Files.getLastModifiedTime(damaged).toInstant().isBefore(before)) {
-            Disk.deleteTree(damaged);
+        return Files.exists(damaged)
+                ? Optional.of(Files.getLastModifiedTime(damaged).toInstant())
+                : Optional.empty();
+    }
+
+    /** Deletes what was set aside before that time. */
+    public void eraseDamaged(Instant before) throws IOException {
+        if (damagedSince().filter(before::isAfter).isPresent()) {
+            Disk.deleteTree(lock.folder.resolve(DAMAGED));
         }
     }
 

@@ -235,6 +235,11 @@ public final class Node {
         return context.disk.isFull() && membership.isMember() && replicas.fullDisks.areAllRefilledOrSpared();
     }
 
+    /** For how long data that was set aside as damaged has been on the disk, or 0 if there is none. */
+    public void observeDamagedAge(long millis) {
+        context.disk.observeDamagedAge(millis);
+    }
+
     private Frame.Builder sign(Frame.Builder frame) {
         replicas.newlySilent().forEach(frame::addSilent);
         boolean tellsRoom = context.layout.featureLevel() >= FullDisks.LEVEL;

@@ -1,7 +1,6 @@
 package io.lhstore.core.replica;
 
 import com.google.protobuf.ByteString;
-import io.lhstore.core.io.Rows;
 import io.lhstore.core.replica.EventLog.Kind;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
@@ -23,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotSender {
     /** A part is sent this many times, an election period apart. */
     private static final int ATTEMPTS = 5;
+
+    /** After so many election periods a copy is slow, and the rest of its rows is read ahead. */
+    private static final int PERIODS_UNTIL_SLOW = 15;
 
     private record Destination(int group, int node) {}
 
@@ -84,6 +86,13 @@ final class SnapshotSender {
                 || transfers.stream().anyMatch(transfer -> transfer.replica == replica);
     }
 
+    private long oldestMillis() {
+        return transfers.stream()
+                .mapToLong(transfer -> context.now() - transfer.startedAt)
+                .max()
+                .orElse(0);
+    }
+
     void describe(GroupFact.Builder fact) {
         for (Transfer transfer : transfers) {
             if (transfer.destination.group == fact.getGroup()) {
@@ -105,6 +114,7 @@ final class SnapshotSender {
         context.unsentLockBytes = transfers.stream()
                 .mapToLong(transfer -> transfer.unsentState.keptBytes())
                 .sum();
+        context.disk.observeCopyAge(oldestMillis());
         long earned = bytesPerSecond * (context.now() - allowanceAt) / 1000;
         allowance = Math.min(Math.max(partBytes, earned), allowance + earned);
         allowanceAt = context.now();
@@ -130,11 +140,8 @@ final class SnapshotSender {
         private final Leader leader;
         private final long startedAt = context.now();
         private final UnsentState unsentState;
-        private Rows.@Nullable Export export;
-
-        /** A worker has the export, so it can't be closed yet. */
-        private boolean reading;
-
+        private @Nullable RowFeed rows;
+        private long readAheadAt = startedAt + PERIODS_UNTIL_SLOW * resendMillis;
         private boolean ended;
         private int parts;
         private long bytesSent;
@@ -152,12 +159,7 @@ final class SnapshotSender {
         void offer(Machine machine) {
             Range range = replica.range();
             if (range != null) {
-                reading = true;
-                context.rows.export(range, opened -> {
-                    export = opened;
-                    doneReading();
-                    proceed();
-                });
+                rows = new RowFeed(context, range, partBytes, this::proceed);
             }
             send(SnapshotPart.newBuilder()
                     .setTerm(replica.raft().term())
@@ -201,10 +203,14 @@ final class SnapshotSender {
             } else {
                 proceed();
             }
+            if (!ended && rows != null && context.now() >= readAheadAt) {
+                readAheadAt = context.now() + resendMillis;
+                rows.readAhead();
+            }
         }
 
         private void proceed() {
-            if (ended || reading || unacknowledged != null) {
+            if (ended || unacknowledged != null || (rows != null && !rows.isReady())) {
                 return;
             }
             if (allowance < 0) {
@@ -214,16 +220,16 @@ final class SnapshotSender {
                 }
                 return;
             }
-            Rows.Export rows = export;
             if (!unsentState.isEmpty() || rows == null) {
                 ByteString piece = unsentState.next(partBytes);
                 send(SnapshotPart.newBuilder().setState(piece).setLast(rows == null && unsentState.isEmpty()));
                 return;
             }
-            reading = true;
-            context.rows.inBulk(_ -> RowChunks.encode(rows.next(partBytes)), (ByteString chunk) -> {
-                doneReading();
-                if (!ended) {
+            rows.next(chunk -> {
+                if (chunk == null) {
+                    note("lost a part of");
+                    end();
+                } else {
                     send(SnapshotPart.newBuilder().setRows(chunk).setLast(chunk.isEmpty()));
                 }
             });
@@ -259,22 +265,11 @@ final class SnapshotSender {
                             .formatted(outcome, destination.node, bytesSent, context.now() - startedAt));
         }
 
-        private void doneReading() {
-            reading = false;
-            closeIfEnded();
-        }
-
         private void end() {
             ended = true;
             transfers.remove(this);
-            closeIfEnded();
-        }
-
-        private void closeIfEnded() {
-            Rows.Export open = export;
-            if (ended && !reading && open != null) {
-                export = null;
-                context.rows.inBulk(_ -> open.close(), () -> {});
+            if (rows != null) {
+                rows.close();
             }
         }
     }

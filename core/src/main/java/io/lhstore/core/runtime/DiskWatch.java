@@ -42,6 +42,8 @@ public final class DiskWatch implements Workers {
     private boolean full;
     private boolean tight;
     private boolean stuck;
+    private long copyMillis;
+    private long damagedMillis;
 
     DiskWatch(Environment environment, Clock clock, Settings settings) {
         workers = environment.workers();
@@ -106,8 +108,18 @@ public final class DiskWatch implements Workers {
         return tight;
     }
 
+    /** The oldest snapshot that this node sends keeps its bucket's values as they were so long ago. */
+    public void observeCopyAge(long millis) {
+        copyMillis = millis;
+    }
+
+    /** The same for data that was set aside as damaged. */
+    public void observeDamagedAge(long millis) {
+        damagedMillis = millis;
+    }
+
     public boolean isErasureLate() {
-        return rows.isErasureLate(clock.wall(), eraseMillis);
+        return Math.max(copyMillis, damagedMillis) > eraseMillis || rows.isErasureLate(clock.wall(), eraseMillis);
     }
 
     public boolean isStuck() {

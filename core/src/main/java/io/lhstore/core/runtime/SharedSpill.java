@@ -1,5 +1,6 @@
 package io.lhstore.core.runtime;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Environment;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Counter;
@@ -9,8 +10,9 @@ import io.lhstore.raft.SpilledEntries;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Moves log entries to the node's {@link io.lhstore.core.io.Spill} and back, away from the node's thread. */
+/** Moves log entries and parts of snapshots to the {@link io.lhstore.core.io.Spill} and back, off the node's thread. */
 public final class SharedSpill {
     private final Environment environment;
     private final Counters counters;
@@ -49,8 +51,7 @@ public final class SharedSpill {
         writing = true;
         List<Write> batch = List.copyOf(unwritten);
         unwritten.clear();
-        // The rows come first: they are left as much room as is taken here, well above the reserve.
-        long roomNeeded = 2 * reserveBytes + spilledBytes;
+        long roomNeeded = roomNeeded();
         environment
                 .workers()
                 .run(
@@ -65,10 +66,63 @@ public final class SharedSpill {
                         });
     }
 
+    /** The rows come first: they are left as much room as is taken here, well above the reserve. */
+    private long roomNeeded() {
+        return 2 * reserveBytes + spilledBytes;
+    }
+
+    private boolean put(long number, List<LogEntry> entries, long roomNeeded) {
+        return environment.log().freeBytes() > roomNeeded && environment.spill().put(number, entries);
+    }
+
+    /** Keeps a part of a snapshot until its turn comes. Gives null if the disk has no room. */
+    public void park(ByteString part, Consumer<@Nullable Parked> done) {
+        Parked parked = new Parked(part.size());
+        List<LogEntry> entries = List.of(LogEntry.newBuilder().setCommand(part).build());
+        long roomNeeded = roomNeeded() + part.size();
+        environment.workers().run(Lane.BULK, () -> put(parked.number, entries, roomNeeded), stored -> {
+            spilledBytes += stored ? part.size() : 0;
+            done.accept(stored ? parked : null);
+        });
+    }
+
+    private void remove(long number, long bytes) {
+        environment
+                .workers()
+                .run(
+                        Lane.BULK,
+                        () -> {
+                            environment.spill().remove(number);
+                            return bytes;
+                        },
+                        freed -> spilledBytes -= freed);
+    }
+
+    /** To be taken or released, once. */
+    public final class Parked {
+        private final long number = ++lastNumber;
+        private final int bytes;
+
+        private Parked(int bytes) {
+            this.bytes = bytes;
+        }
+
+        /** Gives null if the disk has lost it. */
+        public void take(Consumer<@Nullable ByteString> done) {
+            environment.workers().run(Lane.BULK, () -> environment.spill().get(number, 0, bytes), entries -> {
+                release();
+                done.accept(entries.isEmpty() ? null : entries.getFirst().getCommand());
+            });
+        }
+
+        public void release() {
+            remove(number, bytes);
+        }
+    }
+
     /** Returns what to do on the node's thread. */
     private Runnable put(Write write, long roomNeeded) {
-        boolean stored = environment.log().freeBytes() > roomNeeded
-                && environment.spill().put(write.run.number, write.entries);
+        boolean stored = put(write.run.number, write.entries, roomNeeded);
         return () -> {
             if (stored) {
                 counters.add(Counter.TAIL_BYTES_SPILLED, write.run.bytes);
@@ -106,12 +160,7 @@ public final class SharedSpill {
 
         @Override
         public void release() {
-            onceWritten(() -> environment.workers().run(Lane.BULK, this::remove, freed -> spilledBytes -= freed));
-        }
-
-        private long remove() {
-            environment.spill().remove(number);
-            return bytes;
+            onceWritten(() -> remove(number, bytes));
         }
 
         private void onceWritten(Runnable action) {

@@ -1,0 +1,19 @@
+# What may be the last copy outlives erasure's deadline (open)
+
+**Found by** a model, by reading.
+
+**How it showed.** A replica without a leader kept a value whose deletion had been confirmed. A node that could not be refilled kept `damaged/`.
+
+**Cause.** Neither can learn which values are deleted.
+
+**Why there is no fix.** Take two runs. In one, a deletion is confirmed by the other two replicas, which then fall silent. In the other, the deletion is never committed, and
+the two are destroyed. The third replica has the same disk in both, and hears the same: nothing. In the second run it holds the only copy of a confirmed value,
+which `recover` saves. So whatever erases the value in the first run loses it in the second. An entry with the deletion in its log changes nothing, since a later leader may have replaced it.
+`damaged/` is the same case, and its files have failed a check, so the node can't even sort their values.
+
+**What changed.** Health failed in both cases already, but not for this reason. A node now reports that erasure is late once `damaged/` is older than `erase-millis`, which also covers a folder that it can't delete.
+
+**Test.** `DeletedMeansGoneTest` failed without that. `LeaderlessHealthTest` shows that the last replica of a resting bucket reports that it has no leader. `DiskIssuesTest` and
+`known-issues/disks/damaged-outlives-erasure.sh` stay as expected failures.
+
+**Cost.** None.
