@@ -29,6 +29,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Searches the rows' files for secrets, which are noise and so stay as they are under compression. The test moves the clock. */
 @Timeout(60)
@@ -37,6 +39,7 @@ class ErasureTest {
     private static final long DAY = 24 * HOUR;
     private static final int SMALL = 40;
     private static final int LARGE = 3000;
+    private static final ByteString MOVED = key("moved", "");
 
     private final SplittableRandom random = new SplittableRandom(1);
 
@@ -280,21 +283,114 @@ class ErasureTest {
     }
 
     /** Nodes refuse such a commit, but the folder of an earlier release may have one. */
-    @KnownIssue("the files with the deleted value")
+    @Test
     void aCommitTimestampFarInTheFutureKeepsNoOtherKeysValue() throws Exception {
-        rows.write(0, List.of(new Version(key("far", ""), time, 1L << 61, noise(SMALL))));
+        Version near = write(key("far", ""), noise(LARGE));
+        Version far = commitFarInTheFuture();
         assertErasedInADay(writeAndDelete());
+        restart();
+        assertThat(rows.read(far.key(), safePoint)).isEqualTo(near);
+        assertThat(rows.read(far.key(), Long.MAX_VALUE)).isEqualTo(far);
+    }
+
+    @KnownIssue("the files with the deleted value")
+    void aCommitTimestampFarInTheFutureKeepsNoDeletedKeysName() throws Exception {
+        commitFarInTheFuture();
+        ByteString column = noise(SMALL);
+        write(key("row", "").concat(column), null);
+        releaseAll();
+        assertErasedInADay(column);
+    }
+
+    private Version commitFarInTheFuture() {
+        Version far = new Version(key("far", ""), time, 1L << 61, noise(SMALL));
+        rows.write(0, List.of(far));
+        return far;
     }
 
     /** The copy's versions get stamps above the node's newest, which a snapshot keeps the safe point from passing. */
-    @KnownIssue("the files with the deleted value")
+    @Test
     void aCopyThatArrivesUnderAHoldKeepsOnlyWhatThatCanRead() throws Exception {
-        ByteString secret = noise(SMALL);
-        releaseAll();
-        write(key("own", ""), noise(SMALL));
-        rows.write(0, List.of(new Version(key("moved", ""), 1, 2, secret), new Version(key("moved", ""), 3, 4, null)));
+        assertErasedInADay(copyUnderAHold(SMALL, null));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {SMALL, LARGE})
+    void whatAHoldCanReadOfACopyStays(int bytes) throws Exception {
+        ByteString held = noise(bytes);
+        ByteString secret = copyUnderAHold(bytes, held);
+        Version later = write(MOVED, noise(bytes));
+        write(MOVED, null);
+        assertErasedInADay(secret);
+        restart();
+
+        assertThat(rows.read(MOVED, safePoint).value()).isEqualTo(held);
+        assertThat(rows.read(MOVED, later.commit() + 1)).isEqualTo(later);
+        assertThat(rows.read(MOVED, Long.MAX_VALUE).value()).isNull();
+    }
+
+    @Test
+    void aCopyThatIsReplacedUnderAHoldIsErased() throws Exception {
+        ByteString secret = copyUnderAHold(SMALL, null);
+        Version again = new Version(MOVED, 5, 6, noise(SMALL));
+        rows.write(0, List.of(new RowChange.Clear(Range.ALL), again));
         rows.flush();
         assertErasedInADay(secret);
+        restart();
+
+        assertThat(rows.read(MOVED, safePoint)).isEqualTo(again);
+    }
+
+    @Test
+    void aStepWaitsForAnExportThatKeepsItsDeadValues() throws Exception {
+        ByteString secret = copyUnderAHold(SMALL, null);
+        try (Rows.Export _ = rows.export(Range.ALL)) {
+            now += 2 * DAY;
+            for (int call = 0; call < 200; call++) {
+                rows.erase(now, DAY);
+                Thread.sleep(2);
+            }
+            assertThat(age()).isEqualTo(2 * DAY);
+        }
+        assertErasedInADay(secret);
+    }
+
+    @KnownIssue("the files with the deleted value")
+    void aCopiedKeyThatIsWrittenVeryOftenUnderAHoldIsErased() throws Exception {
+        ByteString secret = copyOfAHotKey();
+        assertErasedInADay(secret);
+    }
+
+    @Test
+    void erasureIsLateUntilTheFloorPassesWhatItHadToLeave() throws Exception {
+        ByteString secret = copyOfAHotKey();
+        passADay();
+        pass(7 * HOUR);
+        assertThat(rows.isErasureLate(now, DAY)).isTrue();
+
+        releaseAll();
+        pass(0);
+        assertThat(rows.isErasureLate(now, DAY)).isFalse();
+        assertErasedInADay(secret);
+    }
+
+    private ByteString copyOfAHotKey() {
+        ByteString secret = copyUnderAHold(SMALL, null);
+        for (long bytes = 0; bytes < TestFolder.MEMORY_BYTES / 4; bytes += 400) {
+            write(MOVED, noise(400));
+        }
+        rows.flush();
+        return secret;
+    }
+
+    /** Returns a value that was replaced before the hold's snapshot. */
+    private ByteString copyUnderAHold(int bytes, ByteString replacement) {
+        ByteString secret = noise(bytes);
+        releaseAll();
+        write(key("own", ""), noise(SMALL));
+        rows.write(0, List.of(new Version(MOVED, 1, 2, secret), new Version(MOVED, 3, 4, replacement)));
+        rows.flush();
+        return secret;
     }
 
     @Test

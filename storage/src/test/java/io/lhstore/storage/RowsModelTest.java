@@ -102,12 +102,24 @@ class RowsModelTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void agreesWithAMap(long seed) {
+        run(seed, () -> {});
+    }
+
+    /** The floor never reaches the stamps after such a commit, so only pruning removes versions. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void agreesWithAMapAfterACommitFarInTheFuture(long seed) {
+        run(seed, () -> write(List.of(new Version(key("far", ""), 2, 1L << 61, ByteString.EMPTY))));
+    }
+
+    private void run(long seed, Runnable first) {
         random = new Random(seed);
         byte[] bytes = new byte[400_000];
         random.nextBytes(bytes);
         noise = ByteString.copyFrom(bytes);
         rowCount = 10 << (seed % 4 * 2);
         rows = folder.reopen(path).rows();
+        first.run();
         for (int step = 0; step < 3000; step++) {
             switch (random.nextInt(150)) {
                 case 0 -> restart();

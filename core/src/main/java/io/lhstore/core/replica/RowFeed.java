@@ -55,7 +55,7 @@ final class RowFeed {
                 }
             });
         } else {
-            takeUnparked(done::accept);
+            takeUnparked(done);
         }
     }
 

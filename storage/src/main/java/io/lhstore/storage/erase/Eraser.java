@@ -4,6 +4,7 @@ import io.lhstore.protocol.Range;
 import io.lhstore.storage.gc.Compactor;
 import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.State;
+import io.lhstore.storage.rows.Pruning;
 import io.lhstore.storage.rows.RowWriter;
 import io.lhstore.storage.rows.Staging;
 import io.lhstore.storage.rows.VersionReader;
@@ -12,18 +13,20 @@ import io.lhstore.storage.values.ValueLog;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /**
- * Goes round the positions in steps, once in three quarters of the time that erasure may take. A step compacts the
- * tables of its range, blanks the dead values in its files, and renews the checkpoint's table and RocksDB's manifest.
- * The last quarter is for the step itself. See journal/erasure.md.
+ * Goes round the positions in steps, once in three quarters of the time that erasure may take. A step prunes and
+ * compacts the tables of its range, blanks the dead values in its files, and renews the checkpoint's table and RocksDB's
+ * manifest. The last quarter is for the step itself. See journal/erasure.md.
  */
 public final class Eraser {
     /** Old checkpoints go only in a step, so even the smallest node takes several in a round. */
@@ -46,7 +49,14 @@ public final class Eraser {
     private volatile @Nullable Step step;
     private volatile long ageMillis;
 
-    // Unix times, both in the future until the first call.
+    /** While the floor keeps up with the last stamp of the step before, compactions find all that is dead. */
+    private long stampAtLastStep;
+
+    /** For each sector, what its last step {@linkplain Pruning#leftToFloor left to the floor}. */
+    private final long[] leftToFloor = new long[Sectors.COUNT];
+
+    // Unix times, in the future until there is one.
+    private volatile long unprunedSinceMillis = Long.MAX_VALUE;
     private volatile long firstCallMillis = Long.MAX_VALUE;
     private volatile long oldestMillis = Long.MAX_VALUE;
 
@@ -65,6 +75,7 @@ public final class Eraser {
         this.compactor = compactor;
         this.isExported = isExported;
         sectors = new Sectors(State.ERASED.read(database));
+        stampAtLastStep = writer.stamp();
     }
 
     /** What the floor had passed so long before the last call is in no table and no value file. */
@@ -75,7 +86,8 @@ public final class Eraser {
     /** It goes by the caller's clock, since calls may have stopped. A node that was down gets a step's time to catch up. */
     public boolean isLate(long now, long withinMillis) {
         long deadline = Math.max(withinMillis, LEAST_DEADLINE_MILLIS);
-        return now - oldestMillis > deadline && now - firstCallMillis > deadline / 4;
+        return (now - oldestMillis > deadline && now - firstCallMillis > deadline / 4)
+                || now - unprunedSinceMillis > deadline / 4;
     }
 
     public boolean isAtWork() {
@@ -99,10 +111,14 @@ public final class Eraser {
         }
         if (hasRoom && step != null && step.advance(floor, age > withinMillis - withinMillis / 8)) {
             sectors.erased(step.span, step.beganMillis, step.floor);
+            long left = step.pruning == null ? 0 : step.pruning.leftToFloor();
+            Arrays.fill(leftToFloor, step.span.from(), step.span.to(), left);
             step = null;
             writer.save(State.ERASED, sectors.save());
             writer.flush();
         }
+        boolean isAnyLeft = Arrays.stream(leftToFloor).anyMatch(stamp -> stamp != 0 && stamp >= floor);
+        unprunedSinceMillis = isAnyLeft ? Math.min(unprunedSinceMillis, now) : Long.MAX_VALUE;
         oldestMillis = sectors.oldestMillis();
         ageMillis = now - oldestMillis;
     }
@@ -124,6 +140,11 @@ public final class Eraser {
         /** Those of one range follow each other. A file that is wider than the span goes with its first position. */
         private final Deque<Scrub.Part> parts = new ArrayDeque<>();
 
+        final @Nullable Pruning pruning;
+
+        /** RocksDB's sequence number after the pruning. An export from before it keeps dead values in the tables. */
+        private long prunedAt;
+
         private @Nullable Scrub scrub;
         private @Nullable CompletableFuture<Boolean> compacted;
 
@@ -140,12 +161,33 @@ public final class Eraser {
             // The manifest is renewed by a compaction of the state, which so has a table for certain.
             writer.save(State.ERASED, sectors.save());
             writer.flush();
+            pruning = floor <= stampAtLastStep ? new Pruning(database, reader, writer, rangeWithFiles()) : null;
+            stampAtLastStep = writer.stamp();
+        }
+
+        private Range rangeWithFiles() {
+            long last = parts.stream()
+                    .map(part -> part.file().range.last())
+                    .reduce(span.range().last(), BinaryOperator.maxBy(Long::compareUnsigned));
+            return new Range(span.range().first(), last);
         }
 
         /** Returns whether it is done. */
         boolean advance(long currentFloor, boolean isLate) throws RocksDBException {
+            long budget = isLate ? LATE_BYTES_PER_CALL : BYTES_PER_CALL;
+            if (pruning != null && !pruning.isDone()) {
+                pruning.advance(budget);
+                if (!pruning.isDone()) {
+                    return false;
+                }
+                writer.flush();
+                prunedAt = database.rocks.getLatestSequenceNumber();
+            }
+            long oldestExport = database.rocks.getLongProperty("rocksdb.oldest-snapshot-sequence");
+            if (oldestExport != 0 && oldestExport < prunedAt) {
+                return false;
+            }
             try {
-                long budget = isLate ? LATE_BYTES_PER_CALL : BYTES_PER_CALL;
                 while (budget > 0 && (scrub != null || !parts.isEmpty())) {
                     scrub = scrub == null ? nextScrub() : scrub;
                     budget = scrub.advance(budget, currentFloor);

@@ -71,6 +71,7 @@ public final class Collector {
 
     /** The notes that were staged below the safe point must have been drained. */
     public void sweepNotes(long safePoint, long commitsFrom, long deletionsFrom) throws RocksDBException {
+        reader.observeSafePoint(safePoint);
         if (cursor == null && isSweepDue(safePoint, deletionsFrom)) {
             cursor = new byte[0];
             sweptAt = safePoint;

@@ -37,6 +37,11 @@ public final class Stored {
         this.bytes = ByteBuffer.wrap(bytes);
     }
 
+    /** Not a copy. */
+    public byte[] encoded() {
+        return bytes.array();
+    }
+
     public long stamp() {
         return bytes.getLong(0);
     }

@@ -21,7 +21,11 @@ public final class View implements AutoCloseable {
 
     /** For iterating over the newest versions of the keys below {@code end}. */
     public static View until(byte[] end, @Nullable Snapshot snapshot) {
-        View view = new View(NEWEST, snapshot);
+        return until(end, NEWEST, snapshot);
+    }
+
+    public static View until(byte[] end, long stamp, @Nullable Snapshot snapshot) {
+        View view = new View(stamp, snapshot);
         view.end = new Slice(end);
         view.options.setIterateUpperBound(view.end);
         return view;

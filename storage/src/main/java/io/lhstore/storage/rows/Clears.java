@@ -34,6 +34,10 @@ public final class Clears {
         return recent.stream().filter(clear -> clear.stamp > stamp).map(Clear::range);
     }
 
+    List<Clear> through(long stamp) {
+        return recent.stream().filter(clear -> clear.stamp <= stamp).toList();
+    }
+
     /** The stamp of the position's last clear, or 0. */
     long stampAt(long position) {
         return stampAt(recent, position);

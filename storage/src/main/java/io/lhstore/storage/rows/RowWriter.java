@@ -121,6 +121,10 @@ public final class RowWriter {
         return stamp;
     }
 
+    Clears clears() {
+        return clears;
+    }
+
     /** No deletion has a later stamp. */
     public long lastDeletionStamp() {
         return lastDeletionStamp;
@@ -373,6 +377,18 @@ public final class RowWriter {
         });
         staging.awaitDrain();
         return through;
+    }
+
+    /** Runs a step that writes to RocksDB itself, while nothing else does. All that is staged will come after it. */
+    void bypassStages(Database.Action step) {
+        betweenDrains(() -> {
+            try {
+                step.run();
+                return true;
+            } catch (RocksDBException e) {
+                throw database.failure(e);
+            }
+        });
     }
 
     /** Runs the step with the lock. It holds up the node's writes while it waits only if drains leave no gap. */

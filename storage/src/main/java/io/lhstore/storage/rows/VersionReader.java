@@ -40,6 +40,8 @@ public final class VersionReader implements AutoCloseable {
     /** RocksDB refuses reads below its floor after a start, but below a raised one only from its next flush on. */
     private volatile long floor;
 
+    private volatile long safePoint;
+
     public VersionReader(
             Database database, Staging staging, Clears clears, ValueLog values, NewestCache cache, KeyFilter filter) {
         this.filter = filter;
@@ -84,6 +86,15 @@ public final class VersionReader implements AutoCloseable {
     public void refuseBelow(long stamp) {
         floor = stamp;
         clears.forgetBelow(stamp);
+    }
+
+    /** The node refuses reads before this time, also after a crash. */
+    public void observeSafePoint(long timestamp) {
+        safePoint = timestamp;
+    }
+
+    long safePoint() {
+        return safePoint;
     }
 
     long floor() {
