@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.simulator.world.Wires;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member.Role;
 import io.lhstore.protocol.wire.Request;
@@ -70,6 +74,47 @@ class PlannedChangesTest extends Script {
                 .hasMessageContaining("add a node first");
         spare.start();
         eventually("the drain ends", () -> drained.inspect().getReplicasCount() == 0);
+    }
+
+    @Test
+    void theNoticeForARemovedNodeDoesNotSpoilTheTableOfItsSuccessor() {
+        start(4, 1);
+        Host reused = cluster.hosts().getLast();
+        Host other = leader(Groups.CONTROL);
+        List<Frame> late = new ArrayList<>();
+        Wires.Tap recorder = (from, to, frame) -> {
+            if (from.equals(reused.port()) && to.equals(other.port())) {
+                late.add(frame);
+            }
+            return frame;
+        };
+        cluster.wires.tap(recorder);
+        seconds(1);
+        cluster.wires.untap(recorder);
+        int removed = id(reused);
+        reused.crash();
+        seconds(10);
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setRemove(removed)));
+        seconds(3);
+        restartEmpty(reused);
+        eventually("it has joined anew", () -> reused.inspect().getMember().getId() > removed);
+        awaitRest();
+
+        Runnable mend = cluster.wires.cut(ports(), List.of(reused.port()), false)::repair;
+        Host missed = cluster.add(Role.ANY);
+        until("the table has another node", () -> cluster.member(missed).isPresent());
+        mend.run();
+        cluster.wires.inject(reused.port(), other.port(), late.getLast());
+        seconds(5);
+
+        Request.Builder fetch = Request.newBuilder().setFetchTable(Request.FetchTable.getDefaultInstance());
+        assertThat(await(ask(reused, fetch)).getTable().getMembersList())
+                .extracting(Member::getId)
+                .contains(id(missed));
+    }
+
+    private List<Wires.Port> ports() {
+        return cluster.hosts().stream().map(Host::port).toList();
     }
 
     private void askAnyNode(Dice dice, long timestamp) {

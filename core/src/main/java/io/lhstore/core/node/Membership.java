@@ -90,8 +90,10 @@ final class Membership {
         if (sender == null || sender.getState() != Member.State.REMOVED) {
             return false;
         }
+        // It lacks all other changes, so it must be too old for a later node at that address.
         Table.Builder notice = context.layout.since(context.layout.version()).toBuilder()
                 .setSince(frame.getTableVersion())
+                .setVersion(frame.getTableVersion() + 1)
                 .addMembers(sender);
         context.outbox.send(
                 sender.getAddress(),
