@@ -301,12 +301,22 @@ final class Diagnosis {
         NodeInfo info = survey.info(node);
         return replica != null
                 ? !replica.getProven()
-                : info != null && !info.getCondition().getCopyingOrDefault(group, true);
+                : info != null
+ && !info.getCondition().getCopyingOrDefault(group, !isArrivingWithoutRows(group, node));
     }
 
     private boolean isCopying(int group, int node) {
         NodeInfo info = survey.info(node);
-        return info != null && info.getCondition().containsCopying(group);
+        return info != null && (info.getCondition().containsCopying(group) || isArrivingWithoutRows(group, node));
+    }
+
+    /** A voter that needs a snapshot says so only once the table lists it. It may well be unproven. */
+    private boolean isArrivingWithoutRows(int group, int node) {
+        return survey.asked().getAllReplicas()
+                && layout.placement(group) != null
+                && !layout.replicas(group).contains(node)
+                && !reported.containsKey(new ReplicaOf(group, node))
+                && !isEmptied(group, node);
     }
 
     /** It is up, and has nothing of the group: its disk was replaced, or it is too old to say that it takes a snapshot. */

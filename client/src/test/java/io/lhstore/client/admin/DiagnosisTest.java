@@ -212,6 +212,17 @@ class DiagnosisTest {
         assertThat(status().problems().get(0)).contains("bucket 0", "restart rule", "Start node 3", "node trust 2");
     }
 
+    @Test
+    void andIfTheNewVoterNeedsASnapshot() {
+        nodes.remove(3);
+        nodes.get(4).addReplicas(replica(true, 10, 3, 4, 5, 2));
+        nodes.get(5).addReplicas(replica(true, 10, 3, 4, 5, 2));
+        assertThat(status().problems().get(0)).contains("Start node 3", "node trust 2");
+
+        nodes.get(2).addEmptied(0);
+        assertThat(status().problems().get(0)).contains("came back empty").doesNotContain("node trust");
+    }
+
     private static NodeInfo.Replica.Builder replica(boolean proven, long lastIndex, Integer... voters) {
         NodeInfo.Replica.Builder replica =
                 NodeInfo.Replica.newBuilder().setProven(proven).setLastIndex(lastIndex);
