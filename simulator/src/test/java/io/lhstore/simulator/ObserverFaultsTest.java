@@ -19,6 +19,7 @@ import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Wires;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -68,6 +69,35 @@ class ObserverFaultsTest extends Script {
         seconds(10);
 
         assertThat(handled).hasSize(60).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void evenIfMostOfTheNodesThatItReachesAreCutOffFromThatOneToo() {
+        startObserved(7);
+        Client worker = hire();
+        Host hidden = leader(0);
+        List<Wires.Port> others = cluster.hosts().stream()
+                .map(Host::port)
+                .filter(port -> !port.equals(hidden.port()))
+                .toList();
+        cluster.wires.cut(List.of(worker.port), List.of(hidden.port()), false);
+        cluster.wires.cut(List.of(hidden.port()), List.of(worker.port), false);
+        seconds(3);
+
+        for (int round = 0; round < others.size(); round++) {
+            Wires.Port onlyWay = others.get(round);
+            Wires.Tap narrowing = (from, to, frame) -> to.equals(hidden.port())
+                            && !from.equals(onlyWay)
+                            && frame.getRequestsList().stream().anyMatch(Request::hasTakeWork)
+                    ? frame.toBuilder().clearRequests().build()
+                    : frame;
+            cluster.wires.tap(narrowing);
+            seconds(5);
+            put(keyIn(0, cluster.layout.buckets(), "round" + round), "1");
+            int expected = round + 1;
+            eventually("the work comes by way of " + onlyWay, () -> handled.size() == expected);
+            cluster.wires.untap(narrowing);
+        }
     }
 
     @Test

@@ -301,8 +301,7 @@ final class Diagnosis {
         NodeInfo info = survey.info(node);
         return replica != null
                 ? !replica.getProven()
-                : info != null
- && !info.getCondition().getCopyingOrDefault(group, !isArrivingWithoutRows(group, node));
+                : info != null && !info.getCondition().getCopyingOrDefault(group, !isArrivingWithoutRows(group, node));
     }
 
     private boolean isCopying(int group, int node) {

@@ -3,6 +3,7 @@ package io.lhstore.client.engine;
 import io.lhstore.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One address: what waits to be sent there, and how it has been answering. */
 final class Peer {
@@ -42,6 +43,9 @@ final class Peer {
     boolean impaired;
     /** It has been sent requests that ask for no answer. */
     boolean unconfirmed;
+    /** The node that last passed a request on to it. */
+    @Nullable
+    Peer wayRound;
 
     /** What it last asked of new transactions, and until when that counts. */
     private int startDelayMillis;

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,8 @@ final class Router {
     private final Tally tally;
     /** Spreads clients over the nodes where any would do. */
     private final int spread;
+
+    private final SplittableRandom searches;
 
     /**
      * The nodes that were out of reach, and have since neither been named as a leader nor said that they are at ease.
@@ -64,6 +67,7 @@ final class Router {
         this.options = options;
         this.tally = tally;
         this.spread = spread;
+        searches = new SplittableRandom(spread);
         this.frozen = options.frozenImage() && !options.hints();
     }
 
@@ -146,9 +150,17 @@ final class Router {
     private Peer wayTo(Peer addressee, Call call) {
         boolean direct =
                 featureLevel < PASSED_WORK_LEVEL || addressee.down || (peers.usable(addressee) && call.rotation == 0);
-        Peer peer = direct ? addressee : anyNode(spread + call.rotation, addressee);
+        Peer peer = direct ? addressee : wayRound(addressee);
         call.request.getTakeWorkBuilder().setNode(peer == addressee ? 0 : call.addresseeId);
         return peer;
+    }
+
+    /** Whole zones may be cut off from it, so a way that works is kept, and the search for one does not go in order. */
+    private Peer wayRound(Peer addressee) {
+        Peer known = addressee.wayRound;
+        return known != null && peers.usable(known)
+                ? known
+                : anyNode(searches.nextInt(everyone().size()), addressee);
     }
 
     /** Where a request for the key would go first, as far as is known. */
@@ -286,6 +298,8 @@ final class Router {
             setLeader(call.request.getBucket(), from);
         } else if (call.request.hasTimestamps() && response.hasRoute()) {
             setLeader(Groups.ORACLE, route.getLeader());
+        } else if (call.addressee != null && call.request.getTakeWork().getNode() != 0) {
+            call.addressee.wayRound = response.getCode() == Response.Code.OK ? member(from) : null;
         }
     }
 
