@@ -15,5 +15,5 @@ Without the fix the write had not ended after 40 s. `FullDiskTest` now ends.
 
 **Cost.** A stalled write looks again each millisecond. While RocksDB slows writes, as from 30 tables in level 0, they get about half of its rate, by arithmetic. Not measured.
 
-`FullDiskTest.flushesGoOnWhereACompactionWouldNotFit` still fails, at its check that a compaction is pending. Its metrics show that jobs shrink until they fit, so it misses the state that it is for.
-`ShortOfRoomTest.flushesGoOnWhileNoCompactionFits` covers that state on a disk that only says it is full.
+`FullDiskTest.flushesGoOnWhereACompactionWouldNotFit` then failed at its check that a compaction is pending, since jobs shrink until they fit. It now starts with less free than one stage,
+so that none may begin, and checks that the one which is due exceeds the free space. It times out if `CompactionRoom` sets no limit.

@@ -25,24 +25,24 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Fills the file system that {@code -Dsmall.disk} names, which must be its own. docs/disk-format.md has the command. */
-@EnabledIfSystemProperty(named = "small.disk", matches = ".+")
+/** Fills the file system that {@code SMALL_DISK} names, which must be its own. CI mounts one, and docs/disk-format.md says how. */
+@EnabledIfEnvironmentVariable(named = "SMALL_DISK", matches = ".+")
 @Timeout(120)
 @Execution(ExecutionMode.SAME_THREAD)
 class FullDiskTest {
     private static final int ROWS = 30_000;
+    private static final int LESS_THAN_A_STAGE = 1 << 20;
 
     private final TestFolder folder = new TestFolder();
     private Path path;
@@ -51,7 +51,7 @@ class FullDiskTest {
 
     @BeforeEach
     void open() throws IOException {
-        path = Files.createTempDirectory(Path.of(System.getProperty("small.disk")), "data");
+        path = Files.createTempDirectory(Path.of(System.getenv("SMALL_DISK")), "data");
         filler = path.resolveSibling("filler");
         open = folder.reopen(path);
         replay(open.log(), 0);
@@ -128,11 +128,16 @@ class FullDiskTest {
         check(21, 20, bytes);
     }
 
+    /** With less free than one stage, no compaction may begin. By the time that one is due, it would really run out of room. */
     @Test
     void flushesGoOnWhereACompactionWouldNotFit() throws Exception {
+        folder.close();
+        fillDisk();
+        FaultyDisk.truncate(filler, Files.size(filler) - LESS_THAN_A_STAGE);
+        open = folder.reopen(path);
         Random random = new Random(1);
-        IntConsumer writeSome = count -> {
-            for (int i = 0; i < count; i++) {
+        Runnable writeATable = () -> {
+            for (int i = 0; i < 100; i++) {
                 byte[] noise = new byte[600];
                 random.nextBytes(noise);
                 ByteString key = key("row" + random.nextLong(), "");
@@ -140,18 +145,16 @@ class FullDiskTest {
             }
             open.rows().flush();
         };
-        writeSome.accept(20_000);
-        Thread.sleep(2000);
-        fillDisk();
-        FaultyDisk.truncate(filler, Files.size(filler) - (16 << 20));
         CompletableFuture.runAsync(() -> {
                     for (int round = 0; round < 11; round++) {
-                        writeSome.accept(1500);
+                        writeATable.run();
                         LockSupport.parkNanos(SECONDS.toNanos(1) / 2);
                     }
                 })
                 .get(30, SECONDS);
-        assertThat(open.metrics().get("rows_compaction_pending_bytes")).isPositive();
+        assertThat(open.metrics().get("rows_level0_tables")).isEqualTo(11);
+        assertThat(open.metrics().get("rows_compaction_pending_bytes"))
+                .isGreaterThan(Files.getFileStore(path).getUsableSpace());
         Files.delete(filler);
         while (open.metrics().get("rows_compaction_pending_bytes") > 0) {
             Thread.sleep(100);
