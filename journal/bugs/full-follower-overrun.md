@@ -10,4 +10,7 @@
 
 **Test.** `ReserveTest.aFullFollowerIsNotSentMoreThanItHasRoomFor`, in which the node logged more than it had free without the fix. The script now ends with 120 MiB free. It still fails, for the reads and deletions, and stays as a known issue.
 
+**Looked at again.** Clean-up no longer [waits for those buckets](discarded-replica-never-freed.md). But in the script the data exceeds the full node's disk, so it can never hold every bucket.
+A deletion could then be confirmed only if it kept a log with a gap, from which an election would have to fill another replica. That was not built. To refuse puts earlier would make a full disk cost more than a dead node.
+
 **Cost.** A backlog of between half and all of the reserve was taken before, and now is not. Frames have a new flag, from feature level 4. Older leaders ignore it.

@@ -257,6 +257,38 @@ class ReserveTest extends Script {
         dead.start();
     }
 
+    /** What the full node has deleted is freed only by clean-up, and the bucket may need that room for its new copy. */
+    @Test
+    void cleanUpGoesOnBesideALeaderThatWaitsForAFullFollower() {
+        retentionMillis = 2000;
+        settings = settings.with(Setting.FENCE_MILLIS, 500);
+        start(3, 1);
+        Host full = followers(0).getFirst();
+        Host dead = followers(0).getLast();
+        putRows(1000);
+        seconds(2);
+        full.disk().log().setFreeBytes(1000);
+        seconds(11);
+        for (int row = 0; row < ROWS / 2; row++) {
+            await(on(someone, begin(someone).write("row" + row + "/", null)::commit));
+        }
+        eventually("it has given up its rows", () -> counter("replicas_discarded") == 1);
+        dead.crash();
+        long discardedAt = timestamp();
+        seconds(30);
+        long safePoint = cluster.layout.safePoint();
+        long installed = full.inspect().getCountersOrThrow("snapshots_installed");
+
+        full.disk().log().setFull(false);
+        put("k/", "again");
+        assertThat(get("row0/")).isNull();
+        assertThat(get("row" + (ROWS - 1) + "/")).hasSize(1000);
+        eventually("it is waited for again", () -> !cluster.layout.excused().isInForce());
+        dead.start();
+        assertThat(installed).isZero();
+        assertThat(safePoint).isGreaterThan(discardedAt);
+    }
+
     @Test
     void aFullFollowerGivesUpItsRowsOnlyOnceTheOthersHaveDeletedThem() {
         start(3, 1);

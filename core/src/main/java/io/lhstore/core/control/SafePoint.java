@@ -49,7 +49,10 @@ final class SafePoint {
 
     /** A fact from a deeper level than the table's speaks for only a part of the entry's range. */
     void hear(GroupFact fact, Placement placement) {
-        excuses.hear(fact.getGroup());
+        // Such a leader can't become clean, and the room that it waits for may come only from clean-up.
+        if (!fact.getWaitsForRoom()) {
+            excuses.hear(fact.getGroup());
+        }
         if (fact.getClean() >= fence && fact.getLevel() <= placement.getLevel()) {
             mark(fact.getGroup());
         }

@@ -338,6 +338,7 @@ final class Reporter {
                 .setConfiguration(applied.getConfiguration())
                 .setConfigIndex(applied.getConfigurationIndex())
                 .setBytes(replica.bytes())
+                .setWaitsForRoom(replicas.fullDisks.holdsUp(replica))
                 .setClean(machine instanceof Bucket bucket ? bucket.clean(context.layout) : 0)
                 .build();
     }

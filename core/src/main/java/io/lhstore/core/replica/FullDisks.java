@@ -50,6 +50,15 @@ public final class FullDisks {
         }
     }
 
+    /** Whether this replica leads, and can commit nothing until one on a full disk has caught up. */
+    public boolean holdsUp(Replica replica) {
+        Leader leader = replica.raft().leading();
+        return leader != null
+                && context.peers.anyFull()
+                && replica.raft().configuration().getVotersList().stream()
+                        .anyMatch(voter -> context.fitness.isFull(voter) && leader.misses(voter));
+    }
+
     private void tellSpared(Replica replica) {
         Leader leader = replica.raft().leading();
         Machine machine = replica.machine();
