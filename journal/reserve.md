@@ -13,4 +13,4 @@ A full node needs room to free space. `Reserve` limits the two kinds of work tha
 
 ## Not bounded yet
 
-- A restart gives catching up, and the pass that marks commits, a new quarter of what is free.
+- A restart gives catching up, and the pass that marks commits, a new quarter of what is free. A new leader has a new share for rollback markers.

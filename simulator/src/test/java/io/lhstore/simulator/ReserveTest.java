@@ -174,6 +174,31 @@ class ReserveTest extends Script {
         assertThat(logged).as("the bytes logged on a full disk").isLessThan(500_000);
     }
 
+    /** A commit that goes through a coordinator is given up by such a check, also when its put was refused. */
+    @Test
+    void checksThatFindNoLockTakeOnlyAShareOfTheReserve() {
+        retentionMillis = 20_000;
+        settings = settings.with(Setting.DISK_RESERVE_BYTES, 4_000_000);
+        start(3, 1);
+        cluster.hosts().forEach(host -> host.disk().log().setFull(true));
+        seconds(1);
+        List<Response.Code> codes =
+                IntStream.range(0, 200).mapToObj(this::giveUp).toList();
+        seconds(30);
+        Response.Code later = giveUp(200);
+        cluster.hosts().forEach(host -> host.disk().log().setFull(false));
+
+        assertThat(codes.subList(0, 10)).containsOnly(Response.Code.ROLLED_BACK);
+        assertThat(codes.subList(100, 200)).containsOnly(Response.Code.DISK_FULL);
+        assertThat(later).isEqualTo(Response.Code.ROLLED_BACK);
+    }
+
+    private Response.Code giveUp(int row) {
+        Request.Builder check = request(value.substring(0, 3000).replace('/', '-') + row + "/", timestamp())
+                .setCheck(Request.Check.newBuilder().setAbort(Request.Check.Abort.ALWAYS));
+        return await(ask(leader(0), check)).getCode();
+    }
+
     @Test
     void aLostBucketMakesNoFullNodeWriteMarkers() {
         retentionMillis = 2000;

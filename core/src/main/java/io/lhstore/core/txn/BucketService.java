@@ -32,6 +32,7 @@ public final class BucketService implements Service {
     private final Scans scans;
     private final Prewrites prewrites;
     private final Primaries primaries;
+    private final MarkerShare markers;
     private final CommitCheck commits;
     private final Restoring restoring;
     private final Loads loads;
@@ -61,6 +62,7 @@ public final class BucketService implements Service {
         resolver = new Resolver(tenure, cells);
         prewrites = new Prewrites(tenure, cells, lease, marks, jobs, resolver, gate);
         primaries = new Primaries(tenure, cells);
+        markers = new MarkerShare(tenure, cells);
         commits = new CommitCheck(tenure, shared.oracle);
         sweep = context.every(Setting.LOCK_PATIENCE_MILLIS);
     }
@@ -80,6 +82,9 @@ public final class BucketService implements Service {
             return;
         }
         if (request.hasCommit() && commits.putsOff(call, () -> serve(call))) {
+            return;
+        }
+        if (request.hasCheck() && markers.refuses(call)) {
             return;
         }
         switch (request.getOperationCase()) {
