@@ -30,6 +30,9 @@ public final class Limits {
     /** Turns are renewed as often. */
     public static final int LOCK_RENEWAL_MILLIS = 300;
 
+    /** A client asks for room before it sends a value that is so long. */
+    public static final int LARGE_VALUE_BYTES = 1 << 20;
+
     /** The most keys on which one transaction takes turns. */
     public static final int TURNS = 1024;
 

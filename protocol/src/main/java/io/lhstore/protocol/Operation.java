@@ -14,6 +14,7 @@ public enum Operation {
     SCAN(Target.BUCKET, Stage.READ, Access.CLIENT, 1, Validation::scan),
     CHANGES(Target.BUCKET, Stage.READ, Access.CLIENT, 3, Validation::changes),
     TURN(Target.BUCKET, Stage.READ, Access.CLIENT, 1, Validation::keyed),
+    ASK_ROOM(Target.BUCKET, Stage.READ, Access.CLIENT, 4, Validation::askRoom),
     PREWRITE(Target.BUCKET, Stage.LOCK, Access.CLIENT, 1, Validation::prewrite),
     LOAD(Target.BUCKET, Stage.LOCK, Access.ADMIN, 3, Validation::load),
     COMMIT(Target.BUCKET, Stage.FINISH, Access.CLIENT, 1, Validation::commit),
@@ -118,6 +119,7 @@ public enum Operation {
             case CHECK -> CHECK;
             case RENEW -> request.getRenew().getTurn() ? RENEW_TURN : RENEW;
             case TURN -> TURN;
+            case ASK_ROOM -> ASK_ROOM;
             case TIMESTAMPS -> TIMESTAMPS;
             case FETCH_TABLE -> request.getFetchTable().getConfirmed() ? CONFIRM_TABLE : FETCH_TABLE;
             case INSPECT -> INSPECT;

@@ -52,6 +52,13 @@ final class Validation {
         return keyed(request);
     }
 
+    static @Nullable String askRoom(RequestOrBuilder request) {
+        int bytes = request.getAskRoom().getBytes();
+        return bytes >= Limits.LARGE_VALUE_BYTES && bytes <= Limits.STORED_VALUE_BYTES
+                ? keyed(request)
+                : "room is for one large value";
+    }
+
     static @Nullable String commit(RequestOrBuilder request) {
         long commit = request.getCommit().getCommit();
         return isTimestamp(commit) && commit > request.getTimestamp()

@@ -28,6 +28,10 @@ final class Call {
     @Nullable
     Peer peer;
 
+    /** What a large prewrite is waiting for. */
+    @Nullable
+    Call askingRoom;
+
     long firstSentAt;
     long sentAt;
     int bytes;
@@ -58,7 +62,7 @@ final class Call {
 
     /** Whether a node with time to spare may yet take long over it. */
     boolean waitsForOthers() {
-        return isParked() || request.hasTurn();
+        return isParked() || request.hasTurn() || request.hasAskRoom();
     }
 
     /** Whether it ends a transaction, or confirms that one has ended. A store that closes waits for these. */
@@ -77,6 +81,9 @@ final class Call {
 
     /** Why there has been no answer. A node's own explanation says more than a broken connection does. */
     String explanation() {
+        if (askingRoom != null) {
+            return "it waited for room for a large value: " + askingRoom.explanation();
+        }
         if (!detail.isEmpty()) {
             return detail;
         }

@@ -4,6 +4,7 @@ import io.lhstore.client.RefusedException;
 import io.lhstore.client.StoreException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.protocol.FeatureLevel;
+import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,7 @@ final class Calls {
     private final Router router;
     private final Backoff backoff;
     private final Tally tally;
+    private final Predicate<Operation> maySend;
     private final TableFetcher tables;
     private final Map<Long, Call> pending = new LinkedHashMap<>();
     private final Timers.Chore sweeper;
@@ -47,7 +50,8 @@ final class Calls {
     private long nextId = Peers.FIRST_CALL_ID;
     private @Nullable CompletableFuture<Void> closed;
 
-    Calls(Timers timers, Peers peers, Router router, Backoff backoff, Tally tally) {
+    Calls(Timers timers, Peers peers, Router router, Backoff backoff, Tally tally, Predicate<Operation> maySend) {
+        this.maySend = maySend;
         this.timers = timers;
         this.peers = peers;
         this.router = router;
@@ -79,7 +83,29 @@ final class Calls {
         call.firstSentAt = timers.now();
         call.request.setId(nextId++);
         pending.put(call.request.getId(), call);
-        send(call, router.choose(call));
+        sendWithRoom(call);
+    }
+
+    /** Whatever ends the wait for room, the value is then sent, and so gets an answer of its own. */
+    private void sendWithRoom(Call call) {
+        int bytes = call.request.getPrewrite().getValue().size();
+        if (bytes < Limits.LARGE_VALUE_BYTES || !maySend.test(Operation.ASK_ROOM)) {
+            send(call, router.choose(call));
+            return;
+        }
+        Runnable send = () -> {
+            call.askingRoom = null;
+            if (pending.containsKey(call.request.getId())) {
+                send(call, router.choose(call));
+            }
+        };
+        call.bytes = bytes;
+        call.askingRoom = start(
+                Engine.request(call.request.getKey(), call.request.getTimestamp())
+                        .setAskRoom(Request.AskRoom.newBuilder().setBytes(bytes)),
+                call.deadline,
+                answer -> send.run(),
+                failure -> send.run());
     }
 
     /** See {@link Lag#allowanceMillis}. */
@@ -118,6 +144,9 @@ final class Calls {
     /** Returns false if the call had already ended. What was sent may still take effect. */
     boolean cancel(Call call) {
         detach(call);
+        if (call.askingRoom != null) {
+            cancel(call.askingRoom);
+        }
         return pending.remove(call.request.getId()) != null;
     }
 
@@ -290,7 +319,7 @@ final class Calls {
         call.retries++;
         Runnable resend = () -> {
             if (pending.containsKey(call.request.getId())) {
-                send(call, router.choose(call));
+                sendWithRoom(call);
             }
         };
         if (atOnce) {
@@ -312,7 +341,7 @@ final class Calls {
         sweptAt = now;
         peers.watchSilence(pause);
         List<Call> expired = new ArrayList<>();
-        for (Call call : pending.values()) {
+        for (Call call : List.copyOf(pending.values())) {
             call.sentAt = Math.min(now, call.sentAt + pause);
             if (call.deadline <= now) {
                 expired.add(call);

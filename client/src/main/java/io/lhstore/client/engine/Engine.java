@@ -49,7 +49,7 @@ public final class Engine {
         this.backoff = new Backoff(random);
         this.peers = new Peers(timers, transport, tally);
         this.router = new Router(cluster, peers, options, tally, random.nextInt(1_000_003));
-        this.calls = new Calls(timers, peers, router, backoff, tally);
+        this.calls = new Calls(timers, peers, router, backoff, tally, this::maySend);
         this.oracle = new Oracle(timers, calls, cluster);
         this.busyNodes = new BusyNodes(timers, random, router::leaderOf, tally);
         this.renewals = new Renewals(timers, calls, busyNodes);

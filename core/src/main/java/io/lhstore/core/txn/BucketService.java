@@ -31,6 +31,7 @@ public final class BucketService implements Service {
     private final Gets gets;
     private final Scans scans;
     private final Prewrites prewrites;
+    private final ValueRoom room;
     private final Primaries primaries;
     private final MarkerShare markers;
     private final CommitCheck commits;
@@ -61,6 +62,7 @@ public final class BucketService implements Service {
         loads = new Loads(bucket, tenure, cells.proposals, restoring, jobs);
         resolver = new Resolver(tenure, cells);
         prewrites = new Prewrites(tenure, cells, lease, marks, jobs, resolver, gate);
+        room = shared.room;
         primaries = new Primaries(tenure, cells);
         markers = new MarkerShare(tenure, cells);
         commits = new CommitCheck(tenure, shared.oracle);
@@ -91,7 +93,12 @@ public final class BucketService implements Service {
             case GET -> gets.serve(call);
             case SCAN, CHANGES -> scans.serve(call);
             case LOAD -> loads.serve(call);
-            case PREWRITE -> prewrites.serve(call);
+            case ASK_ROOM -> {
+                if (prewrites.isAdmitted(call)) {
+                    room.serve(call);
+                }
+            }
+            case PREWRITE -> prewrites.serve(room.freeing(call));
             case COMMIT -> {
                 if (request.getCommit().getSecondary()) {
                     commitSecondary(call);
@@ -228,6 +235,7 @@ public final class BucketService implements Service {
     }
 
     private void rollBack(Call call) {
+        room.free(call.request());
         Cell cell = cells.obtain(call.request().getKey());
         acknowledge(call, cells.rollBack(cell, call.request().getTimestamp(), false));
     }

@@ -20,6 +20,7 @@ public final class BucketServices {
     final OracleWatch oracle;
     final Dispatcher dispatcher;
     final BulkQueue bulk;
+    final ValueRoom room;
 
     /** Whether a recovery would know of this snapshot. If not, it will after the log's next sync. */
     final LongPredicate isNoted;
@@ -32,10 +33,12 @@ public final class BucketServices {
         reads = new KeyBounds(slots);
         this.oracle = oracle;
         bulk = new BulkQueue(context);
+        room = new ValueRoom(context);
     }
 
     public void tick() {
         bulk.tick();
+        room.tick();
     }
 
     /** Whether transactions run here, so that bulk work keeps to its share of the time. */

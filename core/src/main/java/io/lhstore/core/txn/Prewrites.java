@@ -73,7 +73,8 @@ final class Prewrites {
         }
     }
 
-    private boolean isAdmitted(Call call) {
+    /** Of a prewrite, or a request for its room. If false, the call has been answered. */
+    boolean isAdmitted(Call call) {
         if (cells.proposals.unappliedBytes() > unappliedLimit || tenure.isOutrunningReplica()) {
             context.count(Counter.OVERLOAD_REFUSALS);
             call.reply(Code.OVERLOADED, "the bucket's replicas are not keeping up");
@@ -81,7 +82,8 @@ final class Prewrites {
         }
         if (context.peers.anyFull() || context.disk.isFull()) {
             // A deletion may use a share of the reserve, since that is how room is made.
-            boolean isPut = call.request().getPrewrite().hasValue();
+            boolean isLarge = call.request().hasAskRoom();
+            boolean isPut = isLarge || call.request().getPrewrite().hasValue();
             boolean needsFullNode = !tenure.hasRoom();
             long start = call.request().getTimestamp();
             boolean isSmall = false;
@@ -100,7 +102,7 @@ final class Prewrites {
                 }
                 Peers.LockRule rule = context.peers.lockRule(voter);
                 if (!rule.admits(start) && tenure.isKeepingUp(voter)) {
-                    isSmall = rule.admitsSmall(start) && (isSmall || takeSmall(call.request()));
+                    isSmall = !isLarge && rule.admitsSmall(start) && (isSmall || takeSmall(call.request()));
                     if (!isSmall) {
                         refuseForMemory(call, voter, rule);
                         return false;
