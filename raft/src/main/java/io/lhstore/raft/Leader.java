@@ -383,8 +383,10 @@ public final class Leader {
         }
     }
 
+    /** Not while a successor campaigns: one more entry would cost it the election, and it will make its own marker. */
     private void markIfUnproven(Progress replica, long boot, boolean proven) {
-        if (!proven && replica.markedBoot != boot) {
+        boolean successorCampaigns = successor != null && campaignMillis == 0;
+        if (!proven && !successorCampaigns && replica.markedBoot != boot) {
             replica.markedBoot = boot;
             append(LogEntry.newBuilder()
                     .setMarker(Marker.newBuilder().setNode(replica.node).setBoot(boot)));

@@ -78,6 +78,23 @@ class LeaderTest {
         assertThat(raft.leading().isHandingOver()).isFalse();
     }
 
+    @Test
+    void aReplicaThatReturnsWhileTheSuccessorCampaignsIsMarkedOnlyIfThatFails() {
+        raft.leading().handOver(2, 10);
+        raft.receive(2, answer(Kind.APPENDED).setIndex(2).build());
+        RaftMessage returned =
+                answer(Kind.APPENDED).setProven(false).setBoot(7).setIndex(2).build();
+        raft.receive(3, returned);
+        raft.flush();
+        assertThat(raft.leading().logged()).isEqualTo(2);
+
+        replica.clock += 11;
+        raft.tick();
+        raft.receive(3, returned);
+        raft.flush();
+        assertThat(raft.leading().logged()).isEqualTo(3);
+    }
+
     private static RaftMessage.Builder answer(Kind kind) {
         return RaftMessage.newBuilder().setKind(kind).setTerm(3).setProven(true);
     }
