@@ -22,6 +22,8 @@ _READ_KEYS = 1024
 _PARALLEL_READS = 8
 #: With turns, so many failures on keys that it had already met are bad luck. More call for backing off too.
 _FREE_FAILURES = 2
+#: From this feature level on, a value that is so long waits for room before it is sent.
+_ROOM_LEVEL, _LARGE_VALUE_BYTES = 4, 1 << 20
 
 
 class Attempt:
@@ -213,14 +215,20 @@ class Attempt:
             order.ticket = turns.ticket
         keys = self._writes.primary_first(held, self._start)
         add = order.commit.writes.add
+        room = None
         for key in keys:
             write = add()
             name = write.key
             name.row, name.column = key
             if (value := values.get(key)) is not None:
-                write.value = pack(value)
+                write.value = stored = pack(value)
+                if len(stored) >= _LARGE_VALUE_BYTES and not room:
+                    room = {"key": name, "bytes": len(stored)}
             if key in held:
                 write.turn = True
+        if room and self._cluster.feature_level >= _ROOM_LEVEL:
+            asking = Request(timestamp=self._start, coordinate={"ask_room": room})
+            await self._cluster.call(asking, self._generation, deadline)
         response = await self._cluster.commit(request, self._generation, keys[0], deadline)
         if response.code == OK:
             if turns:

@@ -138,8 +138,8 @@ class Cluster:
                 delay = response.coordinated.start_delay_millis / 1000 * random.uniform(0.5, 1.5)
                 await asyncio.sleep(min(delay, deadline - self.now()))
                 request.coordinate.waited = True
-            elif not (held and request.coordinate.read.turns):
-                # One that has waited for a turn would be out of the queue while it backed off.
+            elif not (held and (request.coordinate.read.turns or request.coordinate.HasField("ask_room"))):
+                # One that has waited for a turn or for room would be out of the queue while it backed off.
                 failures += 1
                 await back_off(failures)
             if self._closed or (now := self.now()) >= deadline:

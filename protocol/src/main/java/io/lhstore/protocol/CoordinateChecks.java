@@ -27,6 +27,7 @@ final class CoordinateChecks {
             case COMMIT -> writes(order.getCommit().getWritesList());
             case OUTCOME -> key(order.getOutcome().getPrimary());
             case RELEASE -> turns(order.getRelease().getTurnsList(), order);
+            case ASK_ROOM -> key(order.getAskRoom().getKey());
             case RENEW -> turns(order.getRenew().getTurnsList(), order);
             case NODES, STEP_NOT_SET -> null;
         };

@@ -1,5 +1,6 @@
 package io.lhstore.client.engine;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.StoreException;
 import io.lhstore.client.UnavailableException;
@@ -101,11 +102,14 @@ final class Calls {
         };
         call.bytes = bytes;
         call.askingRoom = start(
-                Engine.request(call.request.getKey(), call.request.getTimestamp())
-                        .setAskRoom(Request.AskRoom.newBuilder().setBytes(bytes)),
+                askingRoom(call.request.getKey(), call.request.getTimestamp(), bytes),
                 call.deadline,
                 answer -> send.run(),
                 failure -> send.run());
+    }
+
+    static Request.Builder askingRoom(ByteString key, long start, int bytes) {
+        return Engine.request(key, start).setAskRoom(Request.AskRoom.newBuilder().setBytes(bytes));
     }
 
     /** See {@link Lag#allowanceMillis}. */

@@ -104,7 +104,7 @@ public final class EngineCoordinator implements Coordinator {
     public void serve(Request request, Consumer<Response.Builder> answer) {
         Coordinate order = request.getCoordinate();
         // Reads wait for locks, so they must leave room for the commits that end those.
-        int share = order.hasRead() || order.hasPage() ? 2 : 1;
+        int share = order.hasRead() || order.hasPage() || order.hasAskRoom() ? 2 : 1;
         if (!hasRoom(share)) {
             answer.accept(refusal(Code.OVERLOADED, "the node has no room to coordinate more"));
             return;
@@ -141,6 +141,9 @@ public final class EngineCoordinator implements Coordinator {
             case READ -> read(order, start, deadline);
             case PAGE -> atStart(start, deadline, timestamp -> page(order.getPage(), timestamp, deadline));
             case OUTCOME -> outcome(order.getOutcome().getPrimary(), start, deadline);
+            case ASK_ROOM ->
+                engine.call(Calls.askingRoom(Coordinator.keyOf(order.getAskRoom().getKey()), start, order.getAskRoom().getBytes()), deadline)
+                        .thenApply(granted -> Response.newBuilder());
             case RELEASE -> {
                 Turns.held(engine, order.getTicket(), keys(order.getRelease().getTurnsList()))
                         .releaseAll();
