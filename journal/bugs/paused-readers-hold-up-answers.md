@@ -11,3 +11,7 @@
 **Test.** `AnswerFlowTest.modestAnswersPassThoseOfClientsThatDoNotReadWithinABound`: none passed without the fix.
 
 **Cost.** Up to 2 MiB more wait for clients. Larger answers, such as full pages of a scan, still take turns with the paused readers, and wait about 2 s for each.
+
+**Still open** for those larger answers: `AnswerFlowTest.aClientThatReadsDoesNotWaitForEachPausedOneInTurn` is expected to fail. A node can't tell a paused
+client until it has given it room. Two fixes were weighed, and not built. Paused readers of pages would fill a spare for larger answers too, and then hold up
+the modest ones again. To serve the newest destination first would starve the others on a busy node.

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.runtime.AnswerFlow.Verdict;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -72,6 +73,20 @@ class AnswerFlowTest {
         flow.flushed();
         flow.resume();
         assertThat(reads).isEqualTo(7);
+    }
+
+    @KnownIssue("its answer is sent")
+    void aClientThatReadsDoesNotWaitForEachPausedOneInTurn() {
+        queued[1] = ROOM;
+        for (int id = 1; id <= 90; id++) {
+            serve(2 + id % 9, id);
+        }
+        serve(19, 1000);
+
+        // The kernel ends the first one's connection.
+        queued[1] = 0;
+        flow.resume();
+        assertThat(queued[19]).as("its answer is sent").isPositive();
     }
 
     @Test
