@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import lhstore
+from lhstore._cluster import Cluster
 
 
 def put_all(store, values):
@@ -158,6 +159,21 @@ def test_tasks_take_turns_on_two_hot_keys(cluster, row):
 
     assert asyncio.run(main()) == [("", b"40")]
     assert len(runs) < 300, "turns save most reruns"
+
+
+def test_only_a_large_value_waits_for_room(store, row, monkeypatch):
+    call, steps = Cluster.call, []
+
+    async def noting(cluster, request, *arguments, **options):
+        response = await call(cluster, request, *arguments, **options)
+        steps.append((request.coordinate.WhichOneof("step"), response.Code.Name(response.code)))
+        return response
+
+    monkeypatch.setattr(Cluster, "call", noting)
+    for size in (1000, 1 << 20):
+        store.transact(lambda tx, size=size: tx.put(row, "", os.urandom(size)))
+    writing = [step for step in steps if step[0] in ("ask_room", "commit")]
+    assert writing == [("commit", "OK"), ("ask_room", "OK"), ("commit", "OK")]
 
 
 def test_a_slow_function_keeps_its_turns_on_many_hot_keys(store, row):

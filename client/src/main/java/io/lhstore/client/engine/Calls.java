@@ -109,7 +109,8 @@ final class Calls {
     }
 
     static Request.Builder askingRoom(ByteString key, long start, int bytes) {
-        return Engine.request(key, start).setAskRoom(Request.AskRoom.newBuilder().setBytes(bytes));
+        return Engine.request(key, start)
+                .setAskRoom(Request.AskRoom.newBuilder().setBytes(bytes));
     }
 
     /** See {@link Lag#allowanceMillis}. */

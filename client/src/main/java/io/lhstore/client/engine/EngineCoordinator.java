@@ -142,7 +142,12 @@ public final class EngineCoordinator implements Coordinator {
             case PAGE -> atStart(start, deadline, timestamp -> page(order.getPage(), timestamp, deadline));
             case OUTCOME -> outcome(order.getOutcome().getPrimary(), start, deadline);
             case ASK_ROOM ->
-                engine.call(Calls.askingRoom(Coordinator.keyOf(order.getAskRoom().getKey()), start, order.getAskRoom().getBytes()), deadline)
+                engine.call(
+                                Calls.askingRoom(
+                                        Coordinator.keyOf(order.getAskRoom().getKey()),
+                                        start,
+                                        order.getAskRoom().getBytes()),
+                                deadline)
                         .thenApply(granted -> Response.newBuilder());
             case RELEASE -> {
                 Turns.held(engine, order.getTicket(), keys(order.getRelease().getTurnsList()))

@@ -108,7 +108,8 @@ final class ValueRoom {
             }
             Sender sender = waiting.pollFirstEntry().getKey();
             if (!next.isAnswered()) {
-                granted.put(sender, new Grant(bytes, context.now() + PATIENCE_MILLIS + bytes / SLOWEST_BYTES_PER_MILLI));
+                granted.put(
+                        sender, new Grant(bytes, context.now() + PATIENCE_MILLIS + bytes / SLOWEST_BYTES_PER_MILLI));
                 next.reply(Response.Code.OK);
             }
         }
