@@ -17,11 +17,11 @@ With no leader to ask, `status` took the voters from the table, which learns of 
 
 Without a leader, the voters are those of the replica with the newest log, unless the table is newer. `node ok-to-stop` uses the same voters.
 
-Seed 21088 then showed a sibling. The new voter needed a snapshot, which a node says only of groups that the table lists it for. So `status` took it for emptied, and advised `recover` where `node trust` would do. Such a voter now counts as unproven.
+Seed 21088 then showed a sibling. The new voter needed a snapshot, which a node says only of groups that the table lists it for. So `status` took it for emptied, and advised `recover` where `node trust` would do. Such a voter of a group with no leader now counts as unproven. Our first form of that left out a split's child that the table lacks, as seed 35895 showed.
 
 ## Test
 
-`DiagnosisTest.soIsItsWaitInTheMiddleOfAMove` and the two tests after it, which fail without the fix. In every seed, advice that leads nowhere now hangs the run.
+`DiagnosisTest.soIsItsWaitInTheMiddleOfAMove` and the three tests after it, which fail without the fix. In every seed, advice that leads nowhere now hangs the run.
 
 ## Cost
 

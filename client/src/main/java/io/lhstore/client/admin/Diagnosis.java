@@ -312,7 +312,7 @@ final class Diagnosis {
     /** A voter that needs a snapshot says so only once the table lists it. It may well be unproven. */
     private boolean isArrivingWithoutRows(int group, int node) {
         return survey.asked().getAllReplicas()
-                && layout.placement(group) != null
+                && !leaders.containsKey(group)
                 && !layout.replicas(group).contains(node)
                 && !reported.containsKey(new ReplicaOf(group, node))
                 && !isEmptied(group, node);

@@ -223,6 +223,15 @@ class DiagnosisTest {
         assertThat(status().problems().get(0)).contains("came back empty").doesNotContain("node trust");
     }
 
+    @Test
+    void orIfAChildThatTheTableLacksDoes() {
+        nodes.remove(5);
+        nodes.get(3).addReplicas(replica(true, 10, 3, 4, 5));
+        nodes.get(4).addReplicas(replica(true, 10, 3, 4, 5));
+        nodes.get(3).addReplicas(replica(true, 10, 3, 4, 5).setGroup(1));
+        assertThat(status().problems().get(0)).contains("bucket 1", "Start node 5", "node trust 4");
+    }
+
     private static NodeInfo.Replica.Builder replica(boolean proven, long lastIndex, Integer... voters) {
         NodeInfo.Replica.Builder replica =
                 NodeInfo.Replica.newBuilder().setProven(proven).setLastIndex(lastIndex);
