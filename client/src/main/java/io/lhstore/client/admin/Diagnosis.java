@@ -313,7 +313,7 @@ final class Diagnosis {
     private boolean isArrivingWithoutRows(int group, int node) {
         return survey.asked().getAllReplicas()
                 && !leaders.containsKey(group)
-                && !layout.replicas(group).contains(node)
+                && (layout.placement(group) == null || !layout.replicas(group).contains(node))
                 && !reported.containsKey(new ReplicaOf(group, node))
                 && !isEmptied(group, node);
     }
