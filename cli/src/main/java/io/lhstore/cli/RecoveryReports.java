@@ -120,9 +120,7 @@ final class RecoveryReports {
                 "the transaction that started at %d, with the primary %s and locks on %s, %s%n",
                 casualty.start(),
                 text(casualty.primary()),
-                casualty.locked().isEmpty()
-                        ? "keys that there is no room to name"
-                        : casualty.locked().stream().map(RecoveryReports::text).collect(Collectors.joining(" ")),
+                casualty.locked().stream().map(RecoveryReports::text).collect(Collectors.joining(" ")),
                 switch (casualty.fate()) {
                     case COMPLETED -> "had committed, and is completed";
                     case TORN -> "is TORN: it had committed, and its write of the primary is lost";

@@ -52,6 +52,12 @@ public final class Lineages {
         return node > generation.getLastMember() || generation.getGivenUpList().contains(node);
     }
 
+    /** Whether one of its generations that the other lineage lacks gives the node up. */
+    public static boolean givesUpBeyond(Lineage lineage, Lineage other, int node) {
+        return lineage.getGenerationsList().stream()
+                .anyMatch(generation -> !includes(other, generation.getId()) && givesUp(generation, node));
+    }
+
     /** What is wrong with it, or null. */
     public static @Nullable String problem(Lineage lineage) {
         Lineage.Builder earlier = founding(lineage.getCluster()).toBuilder();

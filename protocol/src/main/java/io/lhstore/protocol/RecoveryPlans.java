@@ -108,6 +108,10 @@ public final class RecoveryPlans {
 
     /** What is wrong with a new plan, or null. */
     static @Nullable String problem(RecoveryPlan plan) {
+        if (plan.getPlannerLevel() < StrandedList.PAGES_LEVEL) {
+            return "nothing was changed: recover with the `lhstore` command of 0.4.0 or later, since an older one"
+                    + " shows only part of what is lost";
+        }
         int generation = Generations.of(plan.getFirstIndex());
         boolean valid = plan.getLineage().getGenerationsCount() > 0
                 && generation > 0

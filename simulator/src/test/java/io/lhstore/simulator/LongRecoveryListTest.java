@@ -1,6 +1,7 @@
 package io.lhstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.client.Key;
 import io.lhstore.client.admin.Casualty;
@@ -17,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A recovery whose list of transactions is many times as long as a page. */
@@ -34,14 +34,13 @@ class LongRecoveryListTest extends Script {
     private Rescuer rescuer;
     private int longestMessage;
 
-    @BeforeEach
-    void strandMany() {
+    private void strand(int transactions) {
         settings = settings.with(Setting.BATCH_BYTES, PAGE_BYTES);
         controlNodes = 3;
         start(8, BUCKETS);
         rescuer = new Rescuer(cluster);
         lose(0);
-        for (int i = 0; i < TRANSACTIONS; i++) {
+        for (int i = 0; i < transactions; i++) {
             long start = timestamp();
             stranded.put(start, keyIn(1, BUCKETS, start + "l".repeat(KEY_BYTES)));
             send(prewrite(stranded.get(start), start, primary(start), "v"));
@@ -50,6 +49,7 @@ class LongRecoveryListTest extends Script {
 
     @Test
     void itIsWholeThoughNoMessageHoldsIt() {
+        strand(TRANSACTIONS);
         hold(Request.class, request -> measure(request.getAdmin().getSerializedSize()));
         hold(Response.class, response -> measure(response.getTable().getSerializedSize()));
         hold(PeerMessage.class, message -> measure(message.getDirective().getSerializedSize()));
@@ -62,6 +62,7 @@ class LongRecoveryListTest extends Script {
 
     @Test
     void aNewLeaderGetsThePagesThatOnlyTheOldOneHad() {
+        strand(TRANSACTIONS);
         Hold<Request> later = hold(
                 Request.class, request -> request.getAdmin().getRecoveryReport().getSkipped() > 50);
         Recovery.Plan plan = begin();
@@ -78,6 +79,7 @@ class LongRecoveryListTest extends Script {
 
     @Test
     void aNewLeaderGoesOnWithTheListings() {
+        strand(TRANSACTIONS);
         Hold<PeerMessage> listed = hold(
                 PeerMessage.class,
                 message -> message.getDirective().getTable().getNextPage() > TablePages.LISTINGS + 5);
@@ -95,6 +97,7 @@ class LongRecoveryListTest extends Script {
 
     @Test
     void aPlanThatTakesOverFromALostControlGroupHasItsVerdicts() {
+        strand(TRANSACTIONS);
         hold(
                 Request.class,
                 request -> isFirstAt(Stage.SETTLING) && request.getAdmin().hasRecoveryReport());
@@ -106,6 +109,36 @@ class LongRecoveryListTest extends Script {
         rescuer.recover(lost);
         assertWhole(rescuer.casualties);
         assertWhole(rescuer.recovery.last().orElseThrow().earlier().getFirst().casualties());
+    }
+
+    @Test
+    void beforeTheUpgradeItIsWholeInOneMessage() {
+        featureLevel = 3;
+        strand(TRANSACTIONS);
+
+        rescuer.recover(lost);
+        assertWhole(rescuer.casualties);
+    }
+
+    @Test
+    void oneThatIsTooLongForThatWaitsForTheUpgrade() {
+        featureLevel = 3;
+        strand(2 * TRANSACTIONS);
+        hold(Request.class, request -> measure(request.getAdmin().getSerializedSize()));
+        Recovery.Plan plan = begin();
+
+        assertThatThrownBy(() -> rescuer.await(plan)).hasMessageContaining("upgrade");
+        put(keyIn(0, BUCKETS, "served"), "meanwhile");
+        for (Host host : List.copyOf(cluster.running())) {
+            host.crash();
+            host.install(4);
+            host.start();
+            seconds(2);
+        }
+
+        rescuer.await(plan);
+        assertThat(longestMessage).isLessThan(2 * PAGE_BYTES);
+        assertWhole(rescuer.casualties);
     }
 
     private boolean isFirstAt(Stage stage) {

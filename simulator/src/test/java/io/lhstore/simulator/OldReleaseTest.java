@@ -3,15 +3,19 @@ package io.lhstore.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Generations;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Lineages;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.HoldOrder;
+import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.world.Host;
 import java.util.HexFormat;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What the nodes and commands of earlier releases send, and this one does not. */
@@ -44,6 +48,26 @@ class OldReleaseTest extends Script {
 
         assertThat(answer.getCode()).isEqualTo(Response.Code.INVALID);
         assertThat(locks()).isZero();
+    }
+
+    @Test
+    void theRecoveryOfAnOldCommandIsRefusedBeforeItBegins() {
+        start(3, 1);
+        RecoveryPlan.Builder plan = RecoveryPlan.newBuilder()
+                .setLineage(Lineages.extend(
+                        Lineages.founding(cluster.layout.parameters().getCluster()), 77, List.of(), 3))
+                .setFirstIndex(Generations.first(1));
+
+        for (AdminRequest.Builder order : List.of(
+                AdminRequest.newBuilder().setRecover(plan),
+                AdminRequest.newBuilder().setRebuildControl(plan))) {
+            Response answer =
+                    await(ask(leader(Groups.CONTROL), Request.newBuilder().setAdmin(order)));
+            assertThat(answer.getCode()).isEqualTo(Response.Code.INVALID);
+            assertThat(answer.getDetail()).contains("0.4.0");
+        }
+        seconds(2);
+        assertThat(cluster.layout.recovery().hasLineage()).isFalse();
     }
 
     private static Request.Builder markAt(long start) {

@@ -3,6 +3,7 @@ package io.lhstore.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.client.admin.Casualty;
+import io.lhstore.client.admin.Recovery;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response.Code;
@@ -75,6 +76,29 @@ class RecoveredOutcomeFaultsTest extends Script {
         eventually("clean-up passes it", () -> cluster.layout.safePoint() > start + (10_000L << 20));
 
         assertThat(recover()).isEmpty();
+        assertThat(locks()).isZero();
+    }
+
+    @Test
+    void aSoundPrimaryThatHasGivenUpItsOldSnapshotsStillDecides() {
+        startRetaining(600_000);
+        long listed = lockBoth(inLost);
+        long withoutPrimary = timestamp();
+        hold(Request.class, request -> request.hasCheck() && !request.getCheck().getRecovering());
+        send(prewrite(keyIn(0, BUCKETS, "other"), withoutPrimary, inSound, "one"));
+        world.run(200_000);
+        doomed.forEach(Host::destroy);
+        Hold<Request> questions =
+                hold(Request.class, request -> request.hasCheck() && request.getTimestamp() == withoutPrimary);
+        Rescuer rescuer = new Rescuer(cluster);
+        Recovery.Plan plan = rescuer.recovery.plan(rescuer.recovery.suspects()).orElseThrow();
+        rescuer.begin(plan);
+        until("the rebuilt bucket asks", questions::hasCaught);
+        seconds(1);
+        questions.release();
+        rescuer.await(plan);
+
+        assertThat(rescuer.casualties).extracting(Casualty::start).containsExactly(listed);
         assertThat(locks()).isZero();
     }
 

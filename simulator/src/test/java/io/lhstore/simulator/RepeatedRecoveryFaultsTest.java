@@ -1,17 +1,26 @@
 package io.lhstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Casualty;
 import io.lhstore.client.admin.Loss;
 import io.lhstore.client.admin.Recovery;
+import io.lhstore.protocol.Generations;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Lineages;
 import io.lhstore.protocol.RecoveryPlans;
 import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RecoveryPlan.Stage;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Wires;
+import io.lhstore.simulator.world.Wires.Port;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -117,6 +126,54 @@ class RepeatedRecoveryFaultsTest extends Script {
 
     private Recovery.Plan plan(List<Integer> lost) {
         return rescuer.recovery.plan(lost).orElseThrow();
+    }
+
+    @Test
+    void oneOfWhichNoSurvivorHasHeardGivesWayToTheNext() {
+        put("k/", "old");
+        List<Integer> lost = new ArrayList<>(loseMajority(Groups.CONTROL));
+        Host host = cluster.running().getFirst();
+        lost.add(id(host));
+        Recovery.Plan first = plan(lost.subList(0, 2));
+        List<Host> others =
+                cluster.running().stream().filter(other -> !other.equals(host)).toList();
+        Client misled = client(impatient(3000));
+        List<Port> told = new ArrayList<>(List.of(host.port(), misled.port));
+        cluster.wires.ports().stream().filter(rescuer::isAt).forEach(told::add);
+        Wires.Cut apart =
+                cluster.wires.cut(told, others.stream().map(Host::port).toList(), false);
+        // Unlike a client, the probe believes a table of any generation.
+        hold(Response.class, Response::hasTable).from(host.port()).to(portOfProbe());
+        rescuer.begin(first);
+        seconds(2);
+        assertThat(Generations.of(host.inspect().getTableVersion())).isOne();
+        Request table = Request.newBuilder()
+                .setFetchTable(Request.FetchTable.getDefaultInstance())
+                .build();
+        await(on(misled, () -> misled.engine.call(host.self().getAddress(), table, 1000)));
+        host.crash();
+
+        new Rescuer(cluster).recover(lost);
+        put("k/", "new");
+        apart.repair();
+        host.start();
+        seconds(10);
+
+        assertThat(others).allSatisfy(other -> {
+            NodeInfo info = other.inspect();
+            assertThat(Generations.of(info.getTableVersion())).isOne();
+            assertThat(Lineages.includes(info.getLineage(), first.id())).isFalse();
+        });
+        assertThat(host.isUp()).as("the first one's host runs").isFalse();
+        assertThatThrownBy(() -> await(read(misled, "k/"))).isInstanceOf(UnavailableException.class);
+        assertThat(get("k/")).isEqualTo("new");
+    }
+
+    private Port portOfProbe() {
+        return cluster.wires.ports().stream()
+                .filter(port -> port.endpoint() instanceof Probe)
+                .findFirst()
+                .orElseThrow();
     }
 
     private void awaitStage(Stage stage) {

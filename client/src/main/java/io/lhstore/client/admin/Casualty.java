@@ -8,7 +8,7 @@ import java.util.List;
  * A transaction that had locks left, and whose outcome was recorded only on lost disks, if at all.
  *
  * @param commit its commit timestamp, or 0 if it was rolled back
- * @param locked a few of the keys that it still had locked. In a long report from below feature level 4, perhaps none
+ * @param locked a few of the keys that it still had locked
  */
 public record Casualty(Fate fate, long start, long commit, Key primary, List<Key> locked) {
     static Casualty of(StrandedTransaction settled) {

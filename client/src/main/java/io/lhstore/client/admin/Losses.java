@@ -1,6 +1,7 @@
 package io.lhstore.client.admin;
 
 import io.lhstore.client.RefusedException;
+import io.lhstore.protocol.FeatureLevel;
 import io.lhstore.protocol.Generations;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
@@ -75,7 +76,6 @@ final class Losses {
         lineage = layout.recovery().getLineage().toBuilder()
                 .setCluster(layout.parameters().getCluster())
                 .build();
-        generation = Generations.of(Math.max(layout.version(), layout.recovery().getFirstIndex()));
         if (RecoveryPlans.isRunning(layout.recovery())) {
             layout.recovery().getGroupsList().stream()
                     .filter(planned -> planned.getHost() != 0)
@@ -94,7 +94,15 @@ final class Losses {
             }
         }
         // A generation whose table went with its only host may still be known to a client.
-        generation = Math.max(generation, lineage.getGenerationsCount());
+        int recorded = Survey.placements(layout).stream()
+                .mapToInt(placement -> Generations.of(placement.getConfigIndex()))
+                .reduce(
+                        Generations.of(
+                                Math.max(layout.version(), layout.recovery().getFirstIndex())),
+                        Math::max);
+        int unrecorded =
+                lineage.getGenerationsCount() - layout.recovery().getLineage().getGenerationsCount();
+        generation = Math.max(generation, Math.max(lineage.getGenerationsCount(), recorded + unrecorded));
         NavigableMap<Integer, Placement> groups = new TreeMap<>();
         TornTables.mend(Survey.placements(layout)).forEach(placement -> groups.put(placement.getGroup(), placement));
         while (!groups.isEmpty()) {
@@ -155,7 +163,8 @@ final class Losses {
                 .setLineage(Lineages.extend(lineage, id, silentLost(), lastMember))
                 .addAllLost(lost)
                 .setFirstIndex(Generations.first(generation + 1))
-                .setTableVersion(layout.version());
+                .setTableVersion(layout.version())
+                .setPlannerLevel(FeatureLevel.SUPPORTED);
         List<LostGroup> groups = new ArrayList<>(losses);
         RecoveryPlan last = layout.recovery();
         if (RecoveryPlans.isRunning(last)) {

@@ -298,9 +298,6 @@ public final class Recovery {
         Plan seen = plan;
         Set<Integer> leaderless = new HashSet<>();
         for (int poll = 0; !seen.isDone(); poll++) {
-            if (poll >= POLLS) {
-                throw new UnavailableException(seen + ", and stands still: see `lhstore status`, and run this again");
-            }
             link.pause(POLL_MILLIS);
             View view = link.look(Cluster.BRIEF);
             Plan now = last(view).orElse(seen);
@@ -325,9 +322,21 @@ public final class Recovery {
                         .orElse(now);
                 poll = 0;
                 progress.accept(seen);
+            } else if (poll + 1 >= POLLS) {
+                throw standstill(seen, view);
             }
         }
         return seen;
+    }
+
+    private static UnavailableException standstill(Plan plan, View view) {
+        boolean mayBeTooLong = view.layout().featureLevel() < StrandedList.PAGES_LEVEL
+                && plan.recorded.getStageValue() >= RecoveryPlan.Stage.REBUILDING_VALUE;
+        return new UnavailableException(plan + ", and stands still: see `lhstore status`, and run this again"
+                + (mayBeTooLong
+                        ? ". If every group has a leader, its list of transactions has over " + StrandedList.UNPAGED_MIB
+                                + " MiB: upgrade all nodes to 0.4.0 or later, and it goes on"
+                        : ""));
     }
 
     private static Set<Integer> leaderless(View view) {

@@ -63,6 +63,14 @@ class LossesTest {
     }
 
     @Test
+    void soItDoesAfterARecoveryThatLeftNoLineage() {
+        Table.Builder table = table();
+        place(table, 0, 0).setConfigIndex(Generations.first(1));
+        NodeInfo.Builder told = blank(4).setLineage(Lineages.extend(Lineages.founding(7), 8, List.of(1), 5));
+        assertThat(losses(table, told, blank(5)).plan(9).getFirstIndex()).isEqualTo(Generations.first(3));
+    }
+
+    @Test
     void aPlanIsMadeAgainIfTheTableShowsLaterVotersOfABucketWithNoSurvivor() {
         Table.Builder table = table();
         place(table, 0, 0).setConfigIndex(291);

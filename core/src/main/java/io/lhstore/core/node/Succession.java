@@ -5,12 +5,14 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Lineages;
+import io.lhstore.protocol.RecoveryPlans;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.FrameOrBuilder;
 import io.lhstore.protocol.wire.Generation;
 import io.lhstore.protocol.wire.Lineage;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.PeerMessage;
+import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Response;
 import java.util.List;
 import java.util.SortedSet;
@@ -92,11 +94,30 @@ final class Succession {
             greetSender(frame);
         } else if (adopt(theirs) == null) {
             return false;
+        } else if (isForestalled(theirs, frame.getFrom())) {
+            throw givenUp();
         } else {
             noteRival(frame.getFrom());
             answerJoin(frame);
         }
         return behind || related;
+    }
+
+    /**
+     * Whether a rival has given this node up, whose own recovery has come to nothing, and counts on a node that went with
+     * the rival. There are then no two clusters to choose from, and this node would only mislead new clients.
+     */
+    private boolean isForestalled(Lineage rival, int sender) {
+        RecoveryPlan plan = context.layout.recovery();
+        return RecoveryPlans.id(plan) == context.generation()
+                && plan.getStageValue() <= RecoveryPlan.Stage.SEALING_VALUE
+                && Lineages.givesUpBeyond(rival, context.lineage(), context.self())
+                && !Lineages.givesUpBeyond(context.lineage(), rival, sender);
+    }
+
+    private MisconfiguredException givenUp() {
+        return new MisconfiguredException("node " + context.self() + " was removed from its cluster by a recovery,"
+                + " which gave up its disk: use an empty data folder to rejoin. This one is as it was");
     }
 
     /** A release that knows no generations is told, as if from its own, that it is too old. It stops at that. */
@@ -161,8 +182,7 @@ final class Succession {
                     .formatted(context.self(), context.generation());
         }
         if (newer.stream().anyMatch(generation -> Lineages.givesUp(generation, context.self()))) {
-            throw new MisconfiguredException("node " + context.self() + " was removed from its cluster by a recovery,"
-                    + " which gave up its disk: use an empty data folder to rejoin. This one is as it was");
+            throw givenUp();
         }
         starts.prepareFor(lineage);
         membership.enterGeneration(lineage);

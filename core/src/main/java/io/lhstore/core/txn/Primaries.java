@@ -82,12 +82,18 @@ final class Primaries {
                     tell(call, Batch.PAST, outcome);
                 }
             });
-        } else if (call.request().getCheck().getHeld() && start < cells.oldest() && cells.rulesOut(start)) {
+        } else if (wouldFindItsCommit(call.request()) && start < cells.oldest() && cells.rulesOut(start)) {
             // No marker: the question may be late, and about a commit that needed no remembering.
             cells.proposals.afterApplied(cell.lastBatch, call, () -> call.reply(Code.ROLLED_BACK));
         } else if (!SafePoint.refuses(call, cells.oldest(), context) && !refusesInDoubt(call)) {
             decideAbsent(call, cell, mayWait);
         }
+    }
+
+    /** A recovery raises the horizon of sound buckets too, but only clean-up takes their records. */
+    private boolean wouldFindItsCommit(Request request) {
+        Request.Check check = request.getCheck();
+        return check.getHeld() || (check.getRecovering() && request.getTimestamp() >= context.safePoint());
     }
 
     /** Or from whoever holds its handle. Nodes ask only in order to end their locks. */
