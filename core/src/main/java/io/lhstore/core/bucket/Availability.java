@@ -1,19 +1,25 @@
 package io.lhstore.core.bucket;
 
+import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.BucketState;
 import io.lhstore.protocol.wire.RestoreStep;
 import io.lhstore.protocol.wire.RestoreStep.Kind;
+import io.lhstore.protocol.wire.Unloading;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Which snapshots a bucket's rows can answer for. A split gives both halves the same. */
 public final class Availability {
     private long horizon;
     private boolean awaiting;
     private RestoreStep step;
+    private @Nullable Unloading unloading;
 
     Availability(BucketState image) {
         horizon = image.getHorizon();
         awaiting = image.getAwaiting();
         step = image.getRestore();
+        unloading = image.hasUnloading() ? image.getUnloading() : null;
     }
 
     /** The history is whole from this timestamp on. */
@@ -23,11 +29,34 @@ public final class Availability {
 
     /** Whether it has lost its data, or is being restored. It is then unavailable, never empty. */
     public boolean isClosed() {
-        return awaiting || step.getKind() == Kind.CLOSED;
+        return awaiting || step.getKind() == Kind.CLOSED || unloading != null;
     }
 
     public RestoreStep step() {
         return step;
+    }
+
+    public @Nullable Unloading unloading() {
+        return unloading;
+    }
+
+    /** The part of the bucket's range that has yet to be unloaded, if any. A split may have come since the last page. */
+    public @Nullable Range leftToUnload(Range own) {
+        if (unloading == null || unloading.getDone() || Long.compareUnsigned(unloading.getFrom(), own.last()) > 0) {
+            return null;
+        }
+        return own.contains(unloading.getFrom()) ? new Range(unloading.getFrom(), own.last()) : own;
+    }
+
+    void beginUnloading(RestoreStep next, long loadedAt) {
+        unloading = Unloading.newBuilder().setStep(next).setLoadedAt(loadedAt).build();
+    }
+
+    void unloadedThrough(long position, Range own) {
+        unloading = Objects.requireNonNull(unloading).toBuilder()
+                .setFrom(position + 1)
+                .setDone(position == own.last())
+                .build();
     }
 
     void raiseHorizon(long timestamp) {
@@ -40,24 +69,30 @@ public final class Availability {
         }
     }
 
-    /** Returns whether the rows must go. None of their versions and markers is above {@code newest}. */
-    boolean take(RestoreStep next, long newest) {
-        boolean spoiled = next.getKind() == Kind.SPOILED;
-        boolean clears = spoiled || (step.getLoaded() && next.getKind() != Kind.OPENED);
-        if (clears) {
+    /** Whether the rows must go for that step. */
+    boolean isUndoneBy(RestoreStep next) {
+        return next.getKind() == Kind.SPOILED || (step.getLoaded() && next.getKind() != Kind.OPENED);
+    }
+
+    /** None of the rows' versions and markers is above {@code newest}. */
+    void take(RestoreStep next, long newest) {
+        if (isUndoneBy(next)) {
             horizon = Math.max(horizon, newest + 1);
         }
         if (next.getKind() == Kind.OPENED) {
             awaiting = false;
             horizon = Math.max(horizon, next.getTimestamp() + 1);
         }
-        awaiting |= spoiled || next.getLost();
+        awaiting |= next.getKind() == Kind.SPOILED || next.getLost();
         step = next;
-        return clears;
+        unloading = null;
     }
 
     BucketState.Builder save(BucketState.Builder image) {
         image.setHorizon(horizon).setAwaiting(awaiting);
+        if (unloading != null) {
+            image.setUnloading(unloading);
+        }
         return step.getRound() == 0 ? image : image.setRestore(step);
     }
 }

@@ -215,6 +215,8 @@ public final class Bucket implements Machine {
             case BucketCommand.Load load -> load(load.version());
             case BucketCommand.Fill fill -> fill(fill);
             case BucketCommand.Step step -> take(step.step());
+            case BucketCommand.SparingStep step -> takeOrUnload(step.step());
+            case BucketCommand.Unload page -> unload(page);
             case BucketCommand.Rollback rollback -> rollBack(rollback);
             case BucketCommand.RaiseFence raise -> fence = Math.max(fence, raise.fence());
             case BucketCommand.RaiseHorizon raise -> availability.raiseHorizon(raise.horizon());
@@ -313,9 +315,44 @@ public final class Bucket implements Machine {
 
     private void take(RestoreStep step) {
         pending.stepRestore();
-        if (availability.take(step, newest)) {
-            pending.clear(step.getTimestamp() != 0 ? step.getTimestamp() : newest);
+        boolean unloaded = availability.unloading() != null && availability.leftToUnload(range()) == null;
+        if (availability.isUndoneBy(step) && !unloaded) {
+            pending.clear(loadedAt(step));
             rows.change(new RowChange.Clear(range()));
+        }
+        availability.take(step, newest);
+    }
+
+    private void takeOrUnload(RestoreStep step) {
+        // A recovery may have set the bucket back to the loads of an earlier round.
+        long loadedAt = availability.step().getLoaded() ? Math.min(newest, loadedAt(step)) : loadedAt(step);
+        if (availability.isUndoneBy(step) && pending.hasRowsBefore(loadedAt)) {
+            pending.unload(loadedAt);
+            availability.beginUnloading(step, loadedAt);
+        } else {
+            take(step);
+        }
+    }
+
+    private long loadedAt(RestoreStep step) {
+        return step.getTimestamp() != 0 ? step.getTimestamp() : newest;
+    }
+
+    /** A clearing is void if the shelf has got a row since the leader read it. The leader then reads again. */
+    private void unload(BucketCommand.Unload page) {
+        Range left = availability.leftToUnload(range());
+        if (left == null
+                || left.first() != page.range().first()
+                || !left.contains(page.range().last())
+                || (page.clears() && page.serial() != pending.shelf().serial())) {
+            return;
+        }
+        if (page.clears()) {
+            rows.change(new RowChange.Clear(page.range()));
+        }
+        page.rows().forEach(row -> load((RowChange.Version) row));
+        if (page.ends()) {
+            availability.unloadedThrough(page.range().last(), range());
         }
     }
 

@@ -2,13 +2,16 @@ package io.lhstore.core.bucket;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
+import io.lhstore.core.replica.RowChunks;
 import io.lhstore.core.runtime.Messages;
+import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Command.Kind;
 import io.lhstore.protocol.wire.NoticeList;
 import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.RestoreStep;
 import io.lhstore.protocol.wire.ShelfOrder;
+import io.lhstore.protocol.wire.UnloadPage;
 import java.util.List;
 import java.util.Objects;
 
@@ -30,6 +33,13 @@ public sealed interface BucketCommand {
     record Fill(long commit, ByteString page, long noticesId) implements BucketCommand {}
 
     record Step(RestoreStep step) implements BucketCommand {}
+
+    /** A step that waits for the bucket to be unloaded, if a clearing would take earlier notifications with it. */
+    record SparingStep(RestoreStep step) implements BucketCommand {}
+
+    /** See {@link UnloadPage}. */
+    record Unload(Range range, boolean clears, boolean ends, long serial, List<RowChange> rows)
+            implements BucketCommand {}
 
     record RaiseFence(long fence) implements BucketCommand {}
 
@@ -63,6 +73,16 @@ public sealed interface BucketCommand {
                         command.getKey(), command.getStart(), command.getCommit(), command.getValue()));
             case FILL -> new Fill(command.getCommit(), command.getValue(), command.getLock());
             case STEP -> new Step(Messages.parseCopy(RestoreStep.parser(), command.getValue()));
+            case SPARING_STEP -> new SparingStep(Messages.parseCopy(RestoreStep.parser(), command.getValue()));
+            case UNLOAD -> {
+                UnloadPage page = Messages.parseCopy(UnloadPage.parser(), command.getValue());
+                yield new Unload(
+                        new Range(page.getFirst(), page.getLast()),
+                        page.getClears(),
+                        page.getEnds(),
+                        page.getSerial(),
+                        RowChunks.changes(page.getRows()));
+            }
             case FENCE -> new RaiseFence(command.getStart());
             case HORIZON -> new RaiseHorizon(command.getStart());
             case LEASE -> new SetLeaseSpan(command.getStart());
@@ -112,6 +132,20 @@ public sealed interface BucketCommand {
                         .build();
             case Step(RestoreStep step) ->
                 of(Kind.STEP).setValue(step.toByteString()).build();
+            case SparingStep(RestoreStep step) ->
+                of(Kind.SPARING_STEP).setValue(step.toByteString()).build();
+            case Unload(Range range, boolean clears, boolean ends, long serial, List<RowChange> rows) ->
+                of(Kind.UNLOAD)
+                        .setValue(UnloadPage.newBuilder()
+                                .setFirst(range.first())
+                                .setLast(range.last())
+                                .setClears(clears)
+                                .setEnds(ends)
+                                .setSerial(serial)
+                                .setRows(RowChunks.of(rows))
+                                .build()
+                                .toByteString())
+                        .build();
             case RaiseFence(long fence) -> of(Kind.FENCE).setStart(fence).build();
             case RaiseHorizon(long horizon) ->
                 of(Kind.HORIZON).setStart(horizon).build();

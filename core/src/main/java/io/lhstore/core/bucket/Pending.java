@@ -290,6 +290,18 @@ public final class Pending implements BucketListener {
         removeAll(notification -> !shelf.isInUse() || notification.isPage() || notification.since >= loadedAt);
     }
 
+    /** Whether the shelf or the ledger may have notifications from before then. */
+    boolean hasRowsBefore(long timestamp) {
+        return shelf.hasRowsBefore(timestamp)
+                || byNotice.values().stream().anyMatch(page -> page.isPage() && page.since < timestamp);
+    }
+
+    /** What a restore has loaded goes, and all that is older stays. */
+    void unload(long loadedAt) {
+        shelf.recount();
+        removeAll(notification -> notification.since >= loadedAt);
+    }
+
     void define(ObserverSet newer) {
         List<ObserverDefinition> older = observers.getObserversList();
         observers = newer;

@@ -214,6 +214,16 @@ public final class Shelf {
         history.swept();
     }
 
+    /** A stock that a survey has made knows no age. */
+    boolean hasRowsBefore(long timestamp) {
+        return stocks.values().stream().anyMatch(stock -> stock.oldest < timestamp || stock.oldest == Long.MAX_VALUE);
+    }
+
+    /** Some rows go by other means. */
+    void recount() {
+        estimated = !stocks.isEmpty();
+    }
+
     /** The rows have gone by other means. */
     void clear() {
         stocks.clear();

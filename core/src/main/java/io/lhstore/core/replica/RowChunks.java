@@ -7,17 +7,21 @@ import io.lhstore.protocol.wire.SnapshotPartOrBuilder;
 import java.util.List;
 import java.util.zip.CRC32C;
 
-/** Rows as they travel in a snapshot. */
-final class RowChunks {
+/** Rows as they travel in a snapshot or a log. */
+public final class RowChunks {
     private RowChunks() {}
 
     static ByteString encode(List<RowChange> changes) {
-        RowChunk.Builder chunk = RowChunk.newBuilder();
-        changes.forEach(change -> chunk.addRows(row(change)));
-        return chunk.build().toByteString();
+        return of(changes).toByteString();
     }
 
-    static List<RowChange> changes(RowChunk chunk) {
+    public static RowChunk of(List<RowChange> changes) {
+        RowChunk.Builder chunk = RowChunk.newBuilder();
+        changes.forEach(change -> chunk.addRows(row(change)));
+        return chunk.build();
+    }
+
+    public static List<RowChange> changes(RowChunk chunk) {
         return chunk.getRowsList().stream().map(RowChunks::change).toList();
     }
 

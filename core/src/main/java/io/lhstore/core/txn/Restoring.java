@@ -16,6 +16,7 @@ import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.RestoreStep;
 import io.lhstore.protocol.wire.RestoreStep.Kind;
+import io.lhstore.protocol.wire.Unloading;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ final class Restoring {
     private final Lease lease;
     private final OracleWatch oracle;
     private final Gate gate;
+    private final Unloader unloader;
     private boolean leasesOver;
 
     private boolean searching;
@@ -46,6 +48,7 @@ final class Restoring {
         this.gate = gate;
         availability = bucket.availability();
         context = tenure.context();
+        unloader = new Unloader(bucket, tenure, cells.proposals);
         ClusterJob job = job();
         if (job != null && due(job) == Kind.SPOILED) {
             // A recovery may have set it back to before it was closed.
@@ -55,11 +58,15 @@ final class Restoring {
 
     boolean isIdle() {
         ClusterJob job = job();
-        return !gate.isShut() && !gate.isLeftEmpty() && (job == null || due(job) == Kind.NONE);
+        return availability.unloading() == null && !gate.isShut() && !gate.isLeftEmpty() && (job == null || due(job) == Kind.NONE);
     }
 
     /** Proposes the next step, if it can be taken. Returns whether the tenure must end. */
     boolean step() {
+        Unloading unloading = availability.unloading();
+        if (unloading != null) {
+            return unload(unloading);
+        }
         if (gate.isLeftEmpty() && cells.all().isEmpty()) {
             cells.proposals.add(
                     new BucketCommand.Step(
@@ -78,20 +85,32 @@ final class Restoring {
         if (kind == null) {
             return false;
         }
-        cells.proposals.add(
-                new BucketCommand.Step(RestoreStep.newBuilder()
+        RestoreStep step = RestoreStep.newBuilder()
                         .setRound(job.getRound())
                         .setKind(kind)
                         .setTimestamp(job.getRestore().getTimestamp())
                         .setLost(availability.isClosed() && availability.step().getRound() < job.getId())
-                        .build()),
-                null);
+                        .build();
+        boolean spares = bucket.pending().shelf().isInUse();
+        cells.proposals.add(spares ? new BucketCommand.SparingStep(step) : new BucketCommand.Step(step), null);
         return true;
+    }
+
+    /** Whatever the table says by now: the bucket lacks some of its loads. */
+    private boolean unload(Unloading unloading) {
+        Range left = availability.leftToUnload(bucket.range());
+        if (left == null) {
+            cells.proposals.add(new BucketCommand.Step(unloading.getStep()), null);
+        } else {
+            unloader.proceed(left, unloading.getLoadedAt());
+        }
+        return left == null;
     }
 
     /** Whether it is closed for this round, and has all that the round has loaded into it. */
     boolean isIntactFor(ClusterJob job) {
-        return availability.step().getRound() == job.getRound()
+        return availability.unloading() == null
+                && availability.step().getRound() == job.getRound()
                 && availability.step().getKind() == Kind.CLOSED
                 && bucket.doubt() < job.getRestore().getTimestamp();
     }
