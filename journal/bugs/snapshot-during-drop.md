@@ -1,4 +1,4 @@
-# A backup of a snapshot during a drop had the observer with part of its backlog
+# A snapshot during a drop had the observer with part of its backlog
 
 ## Found by
 
@@ -7,6 +7,7 @@ A model, in a review.
 ## How it showed
 
 One bucket had followed the drop before the snapshot, and another after it. The backup asked the second for the observers, so a restore defined the observer without the first one's notifications.
+`pending(snapshot)` listed 4 notifications of 12.
 
 ## Cause
 
@@ -14,15 +15,17 @@ Each bucket stamps a drop with a timestamp of its own, and one bucket was taken 
 
 ## Fix
 
-If the confirmed table lacks one of those observers, or does not answer, every bucket must vouch for it. Otherwise the backup leaves it out, as if the drop had been done. `pending(snapshot)` itself still lists what each bucket had.
+Buckets say which observers they have dropped and defined since a snapshot. An observer is *torn* in it if one bucket had it, and another had dropped it. A backup leaves it out, as if the drop had been done.
+`pending(snapshot)` throws at its first notification. It does not leave it out, since a definition that was under way at the snapshot and was dropped later looks the same.
 
-One timestamp for all buckets lost: an early one would take notifications out of snapshots that have been read, and after a late one the buckets that had followed the drop would lack those of later commits.
+The first fix compared only definitions, so the same observer defined once more hid the drop from a backup. One timestamp for all buckets lost: an early one would take notifications out of snapshots
+that have been read, and after a late one the buckets that had followed the drop would lack those of later commits.
 
 ## Test
 
-`ShelfFaultsTest.aBackupOfASnapshotDuringADropHasNoObserverWithHalfABacklog` had the observer without the fix. It replaces a test that would have accepted the observer with no backlog at all.
-`aSnapshotDuringADropHasAllOfTheBacklogOrNone` is expected to fail: `pending(snapshot)` lists 4 notifications of 12.
+In `ShelfFaultsTest`: `aBackupOfASnapshotDuringADropHasNoObserverWithHalfABacklog`, `onlyASnapshotDuringADropIsTorn` and `aSnapshotIsTornBeforeTheLastBucketHearsOfTheDropButNotDuringADefinition`.
+The last two replace a test that read the buckets' pages directly, and wanted all or none. They check the refusal in the engine, which `pending` passes on.
 
 ## Cost
 
-A backup with observers asks the control group once more, and every bucket if one was dropped since or that group is silent. Not measured.
+A backup with observers, and `pending` for each observer that it meets, ask a few buckets and the control group, and every bucket if the observers have changed since or that group is silent. Not measured.

@@ -106,7 +106,8 @@ final class PartSaver {
     /** Returns false if some were skipped, which makes the whole part a gap. */
     private boolean saveNotices(PartFile file) throws IOException {
         try (Snapshot snapshot = store.snapshotAt(save.getTimestamp())) {
-            Iterator<Observers.Notification> pending = store.observers()
+            Iterator<Observers.Notification> pending = store.admin()
+                    .copying()
                     .pending(snapshot, new Range(save.getFirst(), save.getLast()))
                     .iterator();
             while (pending.hasNext()) {

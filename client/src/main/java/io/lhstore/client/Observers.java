@@ -85,6 +85,9 @@ public interface Observers {
     /**
      * The notifications that were pending in the snapshot, which must stay open meanwhile. One that was pending twice
      * may come twice. A copy of the snapshot is complete once they are triggered in it.
+     *
+     * <p>The stream throws a {@link RefusedException} at a notification of an observer that was being dropped when the
+     * snapshot was taken, since only a part of its backlog is left.
      */
     default Stream<Notification> pending(Snapshot snapshot) {
         return pending(snapshot, Range.ALL);

@@ -4,12 +4,12 @@ import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.client.RefusedException;
 import io.lhstore.client.engine.Backlogs;
 import io.lhstore.client.engine.Feed;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Notices;
@@ -20,6 +20,7 @@ import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.JobOrder;
+import io.lhstore.protocol.wire.JobProgress;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
@@ -28,10 +29,10 @@ import io.lhstore.protocol.wire.RestorePlan;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -259,17 +260,63 @@ class ShelfFaultsTest extends Script {
         assertThat(listed(Range.ALL, before)).containsExactlyInAnyOrderElementsOf(all);
     }
 
-    @KnownIssue("the pending notifications")
-    void aSnapshotDuringADropHasAllOfTheBacklogOrNone() {
+    @Test
+    void onlyASnapshotDuringADropIsTorn() {
         controlNodes = 3;
         start(3, 3);
         define("c");
         List<ByteString> all = writeRows("row", 12);
+        long before = hold();
         long during = holdDuringADropOf(all);
+        long after = hold();
 
-        assertThat(Set.copyOf(listed(Range.ALL, during)))
-                .as("the pending notifications")
-                .isIn(Set.copyOf(all), Set.of());
+        for (int look = 0; look < 2; look++) {
+            assertThat(listed(Range.ALL, during).size()).isBetween(1, all.size() - 1);
+            assertThat(isRefused(during)).isTrue();
+            assertThat(await(on(someone, () -> Backlogs.observersAt(someone.engine, during))))
+                    .isEmpty();
+            assertThat(isRefused(before)).isFalse();
+            assertThat(listed(Range.ALL, before)).containsExactlyInAnyOrderElementsOf(all);
+            assertThat(isRefused(after)).isFalse();
+            assertThat(listed(Range.ALL, after)).isEmpty();
+            // The same definition once more hides nothing.
+            define("c");
+        }
+    }
+
+    @Test
+    void aSnapshotIsTornBeforeTheLastBucketHearsOfTheDropButNotDuringADefinition() {
+        controlNodes = 3;
+        start(3, 3);
+        Hold<PeerMessage> table =
+                hold(PeerMessage.class, PeerMessage::hasDirective).to(leader(0).port());
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setDefineObserver(definition("c"))));
+        seconds(1);
+        assertThat(survey()).extracting(BucketBacklog::getObserversCount).contains(0, 1);
+        assertThat(isRefused(hold())).isFalse();
+        table.release();
+        define("c");
+
+        table = hold(PeerMessage.class, PeerMessage::hasDirective).to(leader(0).port());
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setDropObserver(NAME)));
+        seconds(1);
+        assertThat(survey()).extracting(BucketBacklog::getObserversCount).contains(0, 1);
+        assertThat(isRefused(hold())).isTrue();
+        table.release();
+    }
+
+    private boolean isRefused(long snapshot) {
+        return await(on(
+                someone,
+                () -> Backlogs.requireWhole(someone.engine, snapshot, NAME).handle((_, failure) -> {
+                    if (failure != null) {
+                        assertThat(failure)
+                                .rootCause()
+                                .isInstanceOf(RefusedException.class)
+                                .hasMessageContaining("dropped");
+                    }
+                    return failure != null;
+                })));
     }
 
     /** A snapshot from when the first bucket has yet to hear of a drop that the second has followed. */
@@ -322,36 +369,155 @@ class ShelfFaultsTest extends Script {
         assertThat(listed(Range.ALL, timestamp())).containsExactlyInAnyOrderElementsOf(before);
     }
 
-    @KnownIssue("the backlog")
+    @Test
     void anAbandonedRestoreLeavesThoseOnTheShelfToo() {
         List<ByteString> before = abandonARestoreAfterDeleting(100);
         assertThat(listed(Range.ALL, timestamp())).as("the backlog").containsExactlyInAnyOrderElementsOf(before);
     }
 
+    @Test
+    void anUnloadingOfManyPagesOutlastsRestartsAndASplit() {
+        settings = settings.with(Setting.BATCH_BYTES, 500);
+        start(3, 1);
+        List<ByteString> before = deleteRowsAndAWideOne();
+        long round = beginRestore();
+        load(round, loads());
+        int buckets = cluster.layout.buckets();
+        send(LoadPage.request(List.of(row("gone0/large", ".".repeat(150_000))), round));
+        order(JobOrder.newBuilder().setRound(round).setAbandon(true));
+        until("it splits", () -> cluster.layout.buckets() > buckets);
+        assertThat(order(JobOrder.newBuilder()).getState()).isEqualTo(ClusterJob.State.RUNNING);
+        List.copyOf(cluster.running()).forEach(host -> {
+            host.crash();
+            host.start();
+        });
+        awaitRestore(ClusterJob.State.ABANDONED);
+
+        assertThat(present()).isEmpty();
+        assertAllRunOnce(before);
+    }
+
+    @Test
+    void aRestoreThatStartsOverLeavesTheShelfAndAddsOnlyItsLastRound() {
+        settings = settings.with(Setting.BATCH_BYTES, 500);
+        start(3, 1);
+        List<ByteString> all = new ArrayList<>(deleteRowsAndAWideOne());
+        long first = beginRestore();
+        load(first, loads());
+        order(JobOrder.newBuilder().setRound(first).setStartOver("a file has changed"));
+        long second = awaitLoading();
+        assertThat(second).isGreaterThan(first);
+        load(second, List.of("wide/loaded1"));
+        all.add(Notices.notice(NAME, Recorded.encode("wide/loaded1")));
+        order(JobOrder.newBuilder().setRound(second).setFinish(JobProgress.getDefaultInstance()));
+        awaitRestore(ClusterJob.State.DONE);
+
+        assertThat(present()).containsExactly("wide/loaded1");
+        assertAllRunOnce(all);
+    }
+
+    private List<ByteString> deleteRowsAndAWideOne() {
+        define("c");
+        return delete(IntStream.range(0, 300).mapToObj(i -> i < 200 ? "gone" + i + "/c" : "wide/c" + i));
+    }
+
+    private static List<String> loads() {
+        return IntStream.range(0, 60)
+                .mapToObj(i -> i % 2 == 0 ? "gone" + i + "/c" : "wide/loaded" + i)
+                .toList();
+    }
+
+    /** Asked for directly, since the checker knows nothing of loads. */
+    private List<String> present() {
+        long now = timestamp();
+        return loads().stream()
+                .filter(key -> {
+                    Response read = send(getAt(key, now));
+                    assertThat(read.getCode()).isEqualTo(Response.Code.OK);
+                    return read.hasValue();
+                })
+                .toList();
+    }
+
+    private void assertAllRunOnce(List<ByteString> all) {
+        seconds(5);
+        assertThat(listed(Range.ALL, timestamp())).containsExactlyInAnyOrderElementsOf(all);
+        assertThat(survey().stream()
+                        .mapToLong(bucket -> bucket.getObservers(0).getPending())
+                        .sum())
+                .isEqualTo(all.size());
+        hire(_ -> false);
+        until("all are handled", () -> handled.size() >= all.size());
+        seconds(3);
+        assertThat(handled).containsExactlyInAnyOrderElementsOf(all);
+        assertThat(Backlogs.isEmpty(survey())).isTrue();
+    }
+
     private List<ByteString> abandonARestoreAfterDeleting(int count) {
         start(3, 1);
         define("c");
-        List<ByteString> keys = IntStream.range(0, count)
-                .mapToObj(i -> Recorded.encode("gone" + i + "/c"))
-                .toList();
-        Writes writes = new Writes();
-        keys.forEach(writes::delete);
-        await(on(someone, () -> someone.engine.begin().commit(writes)));
-        long round = order(JobOrder.newBuilder()
-                        .setSubmit(ClusterJob.newBuilder()
-                                .setAttended(true)
-                                .setRestore(RestorePlan.newBuilder().setUrl("backup"))))
-                .getRound();
-        seconds(5);
-        send(LoadPage.request(
-                List.of(Response.Entry.newBuilder()
-                        .setKey(Notices.notice(NAME, Recorded.encode("loaded/c")))
-                        .build()),
-                round));
+        List<ByteString> notices = delete(IntStream.range(0, count).mapToObj(i -> "gone" + i + "/c"));
+        long round = beginRestore();
+        load(round, List.of("loaded/c"));
         order(JobOrder.newBuilder().setRound(round).setAbandon(true));
         seconds(5);
         assertThat(order(JobOrder.newBuilder()).getState()).isEqualTo(ClusterJob.State.ABANDONED);
+        return notices;
+    }
+
+    /** Returns their notices. */
+    private List<ByteString> delete(Stream<String> names) {
+        List<ByteString> keys = names.map(Recorded::encode).toList();
+        Writes writes = new Writes();
+        keys.forEach(writes::delete);
+        await(on(someone, () -> someone.engine.begin().commit(writes)));
         return keys.stream().map(key -> Notices.notice(NAME, key)).toList();
+    }
+
+    private long beginRestore() {
+        order(JobOrder.newBuilder()
+                .setSubmit(ClusterJob.newBuilder()
+                        .setAttended(true)
+                        .setRestore(RestorePlan.newBuilder().setUrl("backup"))));
+        return awaitLoading();
+    }
+
+    private long awaitLoading() {
+        return awaitJob(job -> job.getRestore().getPhase() == RestorePlan.Phase.LOADING)
+                .getRound();
+    }
+
+    private void awaitRestore(ClusterJob.State state) {
+        awaitJob(job -> job.getState() == state);
+    }
+
+    private ClusterJob awaitJob(Predicate<ClusterJob> test) {
+        for (int tries = 0; !test.test(order(JobOrder.newBuilder())); tries++) {
+            assertThat(tries).isLessThan(60);
+            seconds(1);
+        }
+        return order(JobOrder.newBuilder());
+    }
+
+    /** Each key with a notification. */
+    private void load(long round, List<String> keys) {
+        for (String name : keys) {
+            Response.Entry row = row(name, "loaded");
+            Response.Entry notice = Response.Entry.newBuilder()
+                    .setKey(Notices.notice(NAME, row.getKey()))
+                    .build();
+            for (Response.Entry entry : List.of(row, notice)) {
+                assertThat(send(LoadPage.request(List.of(entry), round)).getCode())
+                        .isEqualTo(Response.Code.OK);
+            }
+        }
+    }
+
+    private static Response.Entry row(String key, String value) {
+        return Response.Entry.newBuilder()
+                .setKey(Recorded.encode(key))
+                .setValue(ByteString.copyFromUtf8("\0" + value))
+                .build();
     }
 
     private static ObserverDefinition definition(String prefix) {

@@ -1,8 +1,11 @@
 package io.lhstore.client.admin;
 
+import io.lhstore.client.Observers;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Scan;
+import io.lhstore.client.Snapshot;
 import io.lhstore.client.UnavailableException;
+import io.lhstore.client.driver.ClusterObservers;
 import io.lhstore.client.driver.Driver;
 import io.lhstore.client.driver.Pager;
 import io.lhstore.client.driver.ScanPages;
@@ -11,6 +14,7 @@ import io.lhstore.protocol.FeatureLevel;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Operation;
+import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Errand;
@@ -115,6 +119,11 @@ public final class Copying {
             }
             throw e;
         }
+    }
+
+    /** The notifications of one range, with no word from any other. Only those of {@link #observersAt} are whole. */
+    public Stream<Observers.Notification> pending(Snapshot snapshot, Range bucket) {
+        return ClusterObservers.listed(driver, snapshot, bucket);
     }
 
     /**

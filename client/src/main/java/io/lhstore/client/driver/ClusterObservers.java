@@ -29,9 +29,11 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -211,6 +213,18 @@ public final class ClusterObservers implements Observers {
 
     @Override
     public Stream<Notification> pending(Snapshot snapshot, Range bucket) {
+        long timestamp = snapshot.timestamp();
+        Set<String> checked = new HashSet<>();
+        return listed(driver, snapshot, bucket).map(notification -> {
+            if (!checked.contains(notification.observer())) {
+                checked.add(driver.await(engine -> Backlogs.requireWhole(engine, timestamp, notification.observer())));
+            }
+            return notification;
+        });
+    }
+
+    /** What each bucket had in the snapshot, also of an observer that others had dropped by then. */
+    public static Stream<Notification> listed(Driver driver, Snapshot snapshot, Range bucket) {
         return StreamSupport.stream(new PendingNotices(driver, (BlockingTransaction) snapshot, bucket), false)
                 .map(notice -> new Notification(Notices.observer(notice), Key.decode(Notices.subject(notice))));
     }

@@ -15,6 +15,10 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -69,29 +73,77 @@ public final class Backlogs {
                     first.completeExceptionally(Engine.cause(failure));
                     return null;
                 });
-        return first.thenApply(Backlogs::inSnapshot)
-                .thenCompose(seen -> wereDropped(engine, seen)
-                        .thenCompose(dropped -> dropped
-                                ? ofAll(engine, snapshot)
-                                        .thenApply(all -> seen.stream()
-                                                .filter(observer -> all.stream()
-                                                        .allMatch(bucket -> inSnapshot(bucket)
-                                                                .contains(observer)))
-                                                .toList())
-                                : CompletableFuture.completedFuture(seen)));
+        return first.thenCompose(witness -> mayBeTorn(engine, witness)
+                .thenCompose(
+                        doubt -> doubt ? tornAt(engine, snapshot) : CompletableFuture.completedFuture(Set.<String>of()))
+                .thenApply(torn -> inSnapshot(witness).stream()
+                        .filter(observer -> !torn.contains(observer.getName()))
+                        .toList()));
     }
 
-    /** Whether any may have been. A bucket follows a drop only once the control group has confirmed it. */
-    private static CompletableFuture<Boolean> wereDropped(Engine engine, List<ObserverDefinition> observers) {
-        return observers.isEmpty()
-                ? CompletableFuture.completedFuture(false)
-                : new Orders(engine, CONFIRMING_MILLIS)
-                        .header()
-                        .handle((table, failure) -> failure != null
-                                || (table.getVersion() != 0
-                                        && !table.getObservers()
-                                                .getObserversList()
-                                                .containsAll(observers)));
+    /** Gives that name, or refuses if the snapshot has only a part of that observer's backlog. */
+    public static CompletableFuture<String> requireWhole(Engine engine, long snapshot, String observer) {
+        return observersAt(engine, snapshot)
+                .thenCompose(
+                        whole -> whole.stream().map(ObserverDefinition::getName).anyMatch(observer::equals)
+                                ? CompletableFuture.completedFuture(Set.<String>of())
+                                : tornAt(engine, snapshot))
+                .thenApply(torn -> {
+                    if (torn.contains(observer)) {
+                        throw new RefusedException("the observer " + observer + " was being dropped at timestamp "
+                                + snapshot + ", so only a part of its backlog is known: take another snapshot");
+                    }
+                    return observer;
+                });
+    }
+
+    /** A bucket follows a drop only once the control group has confirmed it. */
+    private static CompletableFuture<Boolean> mayBeTorn(Engine engine, BucketBacklog witness) {
+        List<ObserverDefinition> seen = inSnapshot(witness);
+        if (seen.isEmpty() || witness.getDroppedSinceCount() + witness.getDefinedSinceCount() > 0) {
+            return CompletableFuture.completedFuture(!seen.isEmpty());
+        }
+        return new Orders(engine, CONFIRMING_MILLIS)
+                .header()
+                .handle((table, failure) -> failure != null
+                        || (table.getVersion() != 0
+                                && !table.getObservers().getObserversList().containsAll(seen)));
+    }
+
+    /**
+     * The observers that were being dropped at that snapshot: some buckets have their notifications in it, and others had
+     * given them up.
+     */
+    private static CompletableFuture<Set<String>> tornAt(Engine engine, long snapshot) {
+        return ofAll(engine, snapshot).thenApply(all -> {
+            // For each name that a bucket had, the oldest definitions that such a bucket has now.
+            Map<String, Long> had = new TreeMap<>();
+            Set<String> dropped = new TreeSet<>();
+            for (BucketBacklog bucket : all) {
+                namesAt(bucket).forEach(name -> had.merge(name, bucket.getVersion(), Math::min));
+                dropped.addAll(bucket.getDroppedSinceList());
+            }
+            Set<String> torn = new TreeSet<>();
+            for (BucketBacklog bucket : all) {
+                List<String> own = namesAt(bucket);
+                had.forEach((name, version) -> {
+                    // Otherwise this bucket is only late to learn of a definition.
+                    boolean isAhead = bucket.getVersion() > version
+                            && !bucket.getDefinedSinceList().contains(name);
+                    if (!own.contains(name) && (isAhead || dropped.contains(name))) {
+                        torn.add(name);
+                    }
+                });
+            }
+            return torn;
+        });
+    }
+
+    private static List<String> namesAt(BucketBacklog bucket) {
+        return inSnapshot(bucket).stream()
+                .map(ObserverDefinition::getName)
+                .filter(name -> !bucket.getDefinedSinceList().contains(name))
+                .toList();
     }
 
     private static List<ObserverDefinition> inSnapshot(BucketBacklog bucket) {

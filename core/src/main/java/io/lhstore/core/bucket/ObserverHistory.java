@@ -6,6 +6,7 @@ import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.ShelfState;
 import io.lhstore.protocol.wire.ShelfState.Change;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +80,15 @@ public final class ObserverHistory {
         }
         now.forEach(observer -> then.putIfAbsent(observer.getName(), observer));
         return then.values().stream().limit(Limits.OBSERVERS).toList();
+    }
+
+    /** For each name, the first change that the snapshot lacks. */
+    public Collection<Change> firstChangesSince(long snapshot) {
+        Map<String, Change> first = new LinkedHashMap<>();
+        changes.stream()
+                .filter(change -> change.getTimestamp() >= snapshot)
+                .forEach(change -> first.putIfAbsent(change.getDefinition().getName(), change));
+        return first.values();
     }
 
     List<Change> dropsAfter(long timestamp) {

@@ -14,6 +14,7 @@ import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.ObserverLoad;
 import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.ShelfState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +65,13 @@ final class BacklogReport {
             backlog.getInSnapshotBuilder()
                     .setVersion(pending.observers().getVersion())
                     .addAllObservers(then);
+            for (ShelfState.Change change : shelf.history().firstChangesSince(snapshot)) {
+                if (change.getDropped()) {
+                    backlog.addDroppedSince(change.getDefinition().getName());
+                } else {
+                    backlog.addDefinedSince(change.getDefinition().getName());
+                }
+            }
         }
         call.reply(Response.newBuilder().setBacklog(backlog));
         return null;

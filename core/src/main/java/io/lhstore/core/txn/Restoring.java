@@ -58,7 +58,10 @@ final class Restoring {
 
     boolean isIdle() {
         ClusterJob job = job();
-        return availability.unloading() == null && !gate.isShut() && !gate.isLeftEmpty() && (job == null || due(job) == Kind.NONE);
+        return availability.unloading() == null
+                && !gate.isShut()
+                && !gate.isLeftEmpty()
+                && (job == null || due(job) == Kind.NONE);
     }
 
     /** Proposes the next step, if it can be taken. Returns whether the tenure must end. */
@@ -86,11 +89,11 @@ final class Restoring {
             return false;
         }
         RestoreStep step = RestoreStep.newBuilder()
-                        .setRound(job.getRound())
-                        .setKind(kind)
-                        .setTimestamp(job.getRestore().getTimestamp())
-                        .setLost(availability.isClosed() && availability.step().getRound() < job.getId())
-                        .build();
+                .setRound(job.getRound())
+                .setKind(kind)
+                .setTimestamp(job.getRestore().getTimestamp())
+                .setLost(availability.isClosed() && availability.step().getRound() < job.getId())
+                .build();
         boolean spares = bucket.pending().shelf().isInUse();
         cells.proposals.add(spares ? new BucketCommand.SparingStep(step) : new BucketCommand.Step(step), null);
         return true;
