@@ -86,6 +86,12 @@ public final class Leader {
         return members.isHealthy(node);
     }
 
+    /** When that follower was last known to run. */
+    public long lastSignOf(int node) {
+        Progress progress = members.progress(node);
+        return progress == null ? Long.MIN_VALUE : members.lastSignOf(progress);
+    }
+
     /** Whether the group can't commit until that voter has caught up. */
     public boolean misses(int node) {
         Progress progress = members.progress(node);

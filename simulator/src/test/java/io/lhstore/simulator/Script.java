@@ -48,6 +48,7 @@ abstract class Script {
     final History history = new History();
     Settings settings = Settings.DEFAULTS.with(Setting.RECENT_WRITE_SLOTS, 1024);
     int replicas = 3;
+    int zones = 1;
     long retentionMillis = 600_000;
     /** Nodes of their own for the control group and the oracle, which come first. */
     int controlNodes;
@@ -63,7 +64,7 @@ abstract class Script {
     private int fillers;
 
     void start(int nodes, int buckets) {
-        cluster = new Cluster(world, settings, () -> Hardware.STEADY, 1, 1);
+        cluster = new Cluster(world, settings, () -> Hardware.STEADY, 1, zones);
         IntStream.range(0, controlNodes + nodes)
                 .forEach(i -> cluster.add(i < controlNodes ? Role.CONTROL : Role.ANY, featureLevel));
         IntStream.range(0, relays).forEach(i -> cluster.add(Role.RELAY));

@@ -15,6 +15,7 @@ import io.lhstore.raft.Raft;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -201,19 +202,31 @@ final class Mover {
                         && (!replicas.isBusy(replica) || context.now() >= nextBusyHandOver.get(successor)));
     }
 
+    /**
+     * No step leaves the group without a healthy majority: it could not even commit the step, nor take it back. So the
+     * ailing go first, and of the others the one that has been quiet longest, which may have died a moment ago.
+     */
     private void shrink(Replica replica, Leader leader, Placement placement, List<Integer> wanted) {
-        List<Integer> healthy = wanted.stream().filter(leader::isHealthy).toList();
-        if (healthy.size() <= wanted.size() / 2 || hasUnbornChild(replica)) {
+        if (!hasHealthyMajority(leader, wanted) || hasUnbornChild(replica)) {
             return;
         }
         List<Integer> voters = replica.raft().configuration().getVotersList();
         List<Integer> others = without(without(voters, wanted), List.of(context.self()));
         if (!others.isEmpty()) {
-            reconfigure(replica, leader, placement, without(voters, others.subList(0, 1)), List.of());
-        } else if (healthy.contains(wanted.getFirst())) {
+            int leaving = Collections.min(
+                    others, Comparator.comparing(leader::isHealthy).thenComparingLong(leader::lastSignOf));
+            List<Integer> rest = without(voters, List.of(leaving));
+            if (hasHealthyMajority(leader, rest)) {
+                reconfigure(replica, leader, placement, rest, List.of());
+            }
+        } else if (leader.isHealthy(wanted.getFirst())) {
             // To no other: a request that followed two hand-overs would need a third forward.
             handOver(replica, leader, placement, wanted.getFirst());
         }
+    }
+
+    private static boolean hasHealthyMajority(Leader leader, List<Integer> voters) {
+        return voters.stream().filter(leader::isHealthy).count() > voters.size() / 2;
     }
 
     /**
