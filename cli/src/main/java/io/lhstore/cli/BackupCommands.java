@@ -5,6 +5,7 @@ import io.lhstore.bench.ClusterOptions;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Backups;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +31,17 @@ final class BackupCommands {
             throw new BadInputException("'" + place + "' looks like a mistyped URL: write s3://BUCKET/PATH or"
                     + " file:///PATH, or put ./ before a folder of that name");
         }
-        return isUrl(place)
-                ? place
-                : "file://" + Path.of(place).toAbsolutePath().normalize();
+        return isUrl(place) ? place : "file://" + tidy(Path.of(place).toAbsolutePath());
+    }
+
+    /** After a symbolic link, only the file system knows where two dots lead. */
+    private static Path tidy(Path path) {
+        for (Path above = path.getParent(); above != null; above = above.getParent()) {
+            if (Files.isSymbolicLink(above)) {
+                return path;
+            }
+        }
+        return path.normalize();
     }
 
     private static boolean isUrl(String place) {

@@ -1,0 +1,13 @@
+# `backup link/../x` took another folder than other programs do
+
+**Found by** a model, by reading.
+
+**How it showed.** The command took `x` beside the link, and the shell `x` beside the link's target.
+
+**Cause.** The path was normalized as text.
+
+**Fix.** A path that leads through a symbolic link is left to the file system. A local cluster still normalizes its folder as text.
+
+**Test.** `BackupPlaceTest`, which checks the URL that the command makes.
+
+**Cost.** None.
