@@ -96,7 +96,8 @@ final class Reporter {
                 .forEach(context.surroundings::carry);
         Report report = report();
         int leader = directory.leaderOf(Groups.CONTROL);
-        if (leader == context.self() && report.getWantsPadding()) {
+        // Its own padding crosses no network, which matters once its replicas fall behind.
+        if (leader == context.self() && report.getWantsPadding() && replicas.isSettling()) {
             deliver(hearing.nextWitness(), report);
             report = report.toBuilder().clearWantsPadding().build();
         }
