@@ -46,6 +46,7 @@ class TightDiskTest {
     private volatile Runnable beforeACompactionWrites = () -> {};
     private Disk disk;
     private volatile long capacity;
+    private volatile long mostFree = Long.MAX_VALUE;
     private long time = 10;
     private long leastFree = Long.MAX_VALUE;
 
@@ -59,7 +60,7 @@ class TightDiskTest {
 
             @Override
             public long freeBytes() {
-                return Math.max(0, capacity - used());
+                return Math.clamp(capacity - used(), 0, mostFree);
             }
         };
         Disk.createFolder(path.resolve("rows"));
@@ -236,6 +237,41 @@ class TightDiskTest {
 
         assertThat(leastFree).isPositive();
         check(1, count, -1);
+    }
+
+    /** As when the deletions have taken much of the spare room. */
+    @Test
+    void andWhereOnlyATableAndAQuarterAreEverFreeBeyondAFlush() throws Exception {
+        int count = 110_000;
+        open(48 * MIB, 100_000 * MIB);
+        write(0, count, 0);
+        long before = usedOnceSettled();
+        mostFree = tables().max().orElseThrow() / 4 * 5 + database.tuning.stageBytes;
+
+        write(1, count, -1);
+        collectUntil(() -> used() - spareBytes() < before / 3);
+
+        check(1, count, -1);
+    }
+
+    @Test
+    @Timeout(30)
+    void theSpareRoomGoesBeforeTheNodesOwnFlushesFillTheDisk() throws Exception {
+        open(48 * MIB, 100_000 * MIB);
+        write(0, 110_000, 0);
+        usedOnceSettled();
+        for (; metric("rows_level0_tables") > 1; settle()) {
+            write(0, 1, 0);
+        }
+        capacity = used() + database.tuning.stageBytes / 2;
+
+        write(1, 2, -1);
+        rows.flush();
+
+        while (spareBytes() > 0) {
+            Thread.sleep(1);
+        }
+        assertThat(metric("rows_compaction_pieces_total")).isZero();
     }
 
     /** Returns the bytes in use. */

@@ -44,6 +44,8 @@ final class CompactionRoom {
     private long backgroundErrors;
     private long spareReviewedFor;
     private long spareBytes;
+    private long reviewedTableBytes;
+    private volatile boolean isLastResort;
 
     CompactionRoom(
             RocksDB rocks, List<ColumnFamilyHandle> families, Tuning tuning, JobSizes sizes, Path folder, Disk disk) {
@@ -58,6 +60,12 @@ final class CompactionRoom {
     }
 
     synchronized void review() throws RocksDBException, IOException {
+        long tableBytes = files.getTotalSize();
+        // Deletions may fill the disk before a compaction is due, and so before one is refused.
+        if (tableBytes > reviewedTableBytes && disk.freeBytes() < stageBytes) {
+            spare.release();
+        }
+        reviewedTableBytes = tableBytes;
         long free = disk.freeBytes();
         // RocksDB has only a limit that flushes must keep too. So that is set out of their reach, and compactions are
         // told to stay as far below it.
@@ -74,7 +82,8 @@ final class CompactionRoom {
 
     /** The rest is for flushes. Compactions get a share until one flush is left, since they free space. */
     private long room(long freeBytes) {
-        return Math.max(freeBytes - 2 * stageBytes, Math.max(0, freeBytes - stageBytes) / 2);
+        long beyondOneFlush = Math.max(0, freeBytes - stageBytes);
+        return isLastResort ? beyondOneFlush : Math.max(freeBytes - 2 * stageBytes, beyondOneFlush / 2);
     }
 
     /** Whether the running compactions have more left to write than is free, as after another program took the room. */
@@ -105,9 +114,23 @@ final class CompactionRoom {
                     pieces.increment();
                     goesOn = true;
                 } else if (compaction.largestTableBytes() > room) {
-                    goesOn |= spare.release();
+                    goesOn |= spare.release() || stepAsLastResort(family);
                 }
             }
+        }
+    }
+
+    /** The deletions themselves may have taken the margins. Nothing but this step can give any room back. */
+    private boolean stepAsLastResort(ColumnFamilyHandle family) throws RocksDBException, IOException {
+        isLastResort = true;
+        try {
+            review();
+            boolean stepped = new PiecewiseCompaction(rocks, family, room(disk.freeBytes())).step();
+            pieces.add(stepped ? 1 : 0);
+            return stepped;
+        } finally {
+            isLastResort = false;
+            review();
         }
     }
 

@@ -10,7 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.NullMarked;
 
-/** A file that holds the room to rewrite the largest table, where no other program can take it. For one thread. */
+/** A file that holds the room to rewrite the largest table, where no other program can take it. Only one thread holds it. */
 @NullMarked
 final class SpareRoom {
     private final Path file;
