@@ -9,7 +9,7 @@
 **Fix.** After 15 election periods, about 10 s, `RowFeed` reads the rest of the snapshot into `spill/` and closes it. The receiver gets the same bytes as before.
 A copy that outlasts `erase-millis` fails the sender's health.
 
-**Still open.** The chunks get only the room that tails may have: they leave twice the reserve free, and as much again as they take. Without it the copy holds the floor as before.
+**Still open.** The chunks leave twice the reserve free, as much again as they take, and [all that tails may need](read-ahead-starves-tail.md). Without it the copy holds the floor as before.
 
 **What failed.** One fix was undone. In 435e8025 a copy moved on to a new snapshot whenever the safe point had risen by 5 s, and its log was to
 catch up with its rows. The script passed. But such a copy first never ended if its range grew faster than it was read, then sent a growing row twice

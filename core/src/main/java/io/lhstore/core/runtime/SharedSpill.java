@@ -14,18 +14,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Moves log entries and parts of snapshots to the {@link io.lhstore.core.io.Spill} and back, off the node's thread. */
 public final class SharedSpill {
+    /** A byte of a tail takes room for itself and for the row that it writes, and must leave a byte free. */
+    private static final int ROOM_PER_TAIL_BYTE = 3;
+
     private final Environment environment;
     private final Counters counters;
     private final long reserveBytes;
+    private final long tailsRoom;
     private final List<Write> unwritten = new ArrayList<>();
     private boolean writing;
     private long lastNumber;
     private long spilledBytes;
 
-    SharedSpill(Environment environment, Counters counters, long reserveBytes) {
+    SharedSpill(Environment environment, Counters counters, long reserveBytes, long tailDiskBytes) {
         this.environment = environment;
         this.counters = counters;
         this.reserveBytes = reserveBytes;
+        tailsRoom = ROOM_PER_TAIL_BYTE * tailDiskBytes;
     }
 
     /**
@@ -75,11 +80,14 @@ public final class SharedSpill {
         return environment.log().freeBytes() > roomNeeded && environment.spill().put(number, entries);
     }
 
-    /** Keeps a part of a snapshot until its turn comes. Gives null if the disk has no room. */
+    /**
+     * Keeps a part of a snapshot until its turn comes. Gives null if the disk has no room beyond all that tails may need:
+     * a snapshot whose tail is refused must be sent again.
+     */
     public void park(ByteString part, Consumer<@Nullable Parked> done) {
         Parked parked = new Parked(part.size());
         List<LogEntry> entries = List.of(LogEntry.newBuilder().setCommand(part).build());
-        long roomNeeded = roomNeeded() + part.size();
+        long roomNeeded = roomNeeded() + tailsRoom + part.size();
         environment.workers().run(Lane.BULK, () -> put(parked.number, entries, roomNeeded), stored -> {
             spilledBytes += stored ? part.size() : 0;
             done.accept(stored ? parked : null);
