@@ -2,7 +2,7 @@
 
 ## Found by
 
-Seed 59964 of the simulator, on e2ab588.
+Seed 59964 of the simulator, on e2ab588 and again on 55306243.
 
 ## How it showed
 
@@ -15,11 +15,12 @@ Seed 325865, on eff362f8, is the same: its follower knew three nodes, and all th
 
 ## Fix
 
-None is possible in the client: it has no address that leads to the cluster, and it says which one is silent. The manual's advice is to give a few addresses, or a name with several.
+None in the client: it has no address that leads to the cluster, and it says which one is silent. Polling while idle would only narrow the gap, and is not promised. The manual's advice is to give a few addresses, or a name with several.
 
 ## Test
 
-None. The simulator asks too much of such a client, and another seed may do so again.
+The simulator was wrong to forbid this timeout in a run without faults. It now allows one only if every node that existed when the client last heard from any is gone for good.
+With that change alone the seed passes on 55306243. `StrandedClientTest` scripts the case, and shows that a client which heard from the old node after the others had joined is not excused, and goes on.
 
 ## Cost
 

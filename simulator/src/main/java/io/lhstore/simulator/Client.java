@@ -37,6 +37,9 @@ final class Client implements Wires.Endpoint, Transport {
 
     private long alarm = Long.MAX_VALUE;
 
+    /** How many hosts there were when it began, or last heard from one. It can't know of any later one. */
+    private int knowableHosts;
+
     Client(Cluster cluster, History history, String name, Options options) {
         this.cluster = cluster;
         this.history = history;
@@ -49,6 +52,12 @@ final class Client implements Wires.Endpoint, Transport {
         this.port = cluster.wires.attach(name, this);
         this.sockets = new Sockets(loop, cluster.wires, port);
         this.seesRefusals = dice.nextBoolean();
+        this.knowableHosts = cluster.hosts().size();
+    }
+
+    /** Whether every node that it could know of is gone for good. */
+    boolean isStranded() {
+        return cluster.hosts().stream().limit(knowableHosts).allMatch(Host::isDestroyed);
     }
 
     /** Every use of the engine starts from here. */
@@ -109,6 +118,7 @@ final class Client implements Wires.Endpoint, Transport {
 
     @Override
     public void arrive(Port from, Frame frame) {
+        knowableHosts = cluster.hosts().size();
         promise.received(frame);
         for (Response response : frame.getResponsesList()) {
             history.forwarded(name, response.getForwards());

@@ -53,7 +53,7 @@ final class Worker {
             case ConflictException _, SnapshotTooOldException _ -> true;
             case CommitUnknownException unknown ->
                 mayBeUnavailable || unknown.getCause() instanceof SnapshotTooOldException;
-            case UnavailableException _ -> mayBeUnavailable;
+            case UnavailableException _ -> mayBeUnavailable || client.isStranded();
             default -> false;
         };
         if (!expected) {

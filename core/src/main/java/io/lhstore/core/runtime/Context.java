@@ -39,7 +39,8 @@ public final class Context extends PeerContext {
         log = new SharedLog(watched, settings, clock, counters);
         reserve = new Reserve(
                 settings.get(Setting.DISK_RESERVE_BYTES), disk, log, environment.rows(), this::backlogBytes);
-        spill = new SharedSpill(environment, counters, settings.get(Setting.DISK_RESERVE_BYTES), settings.get(Setting.TAIL_DISK_BYTES));
+        spill = new SharedSpill(
+                environment, counters, settings.get(Setting.DISK_RESERVE_BYTES), settings.get(Setting.TAIL_DISK_BYTES));
         rows = new SharedRows(watched, log, layout, settings.get(Setting.BATCH_BYTES));
     }
 
