@@ -7,9 +7,11 @@
 **Cause.** An attempt learns of one conflicting key, and each bucket grants the long turn only after one has expired there. So each key
 costs two runs.
 
-**Fix.** Turns are [renewed](dead-worker-keeps-long-turn.md), also while their holder waits for the next. A transaction that has run for 1 s takes turns on
+**Fix.** Turns are [renewed](dead-worker-keeps-long-turn.md). A transaction that has run for 1 s takes turns on
 all the keys that it wrote, up to 1,024.
 
 **Test.** `HotRowsTest.aSlowFunctionOnManyHotKeysRunsTwice`, which fails without the fix, and Python's `test_a_slow_function_keeps_its_turns_on_many_hot_keys`.
 
-**Cost.** The writers of all those keys wait for its second run, and each turn takes a round trip. With more keys, it finds the hot ones attempt by attempt.
+**Cost.** The writers of all those keys wait for its second run. With more keys, it finds the hot ones attempt by attempt.
+
+**What failed.** The turns were first taken one by one, and renewed while their holder waited for the next. That brought [three worse bugs](turns-held-while-queueing.md).

@@ -4,7 +4,9 @@ import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.client.engine.Options;
+import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.world.Latency;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Many workers update the same rows over and over. Times are simulated, so they are the same on every machine. */
@@ -263,6 +266,122 @@ class HotRowsTest extends Script {
         assertThat(waitForTurn(timestamp())).isBetween(900 * MILLI, 1500 * MILLI);
         await(on(client, () -> CompletableFuture.completedFuture(hang.complete(null))));
         finish();
+    }
+
+    @Test
+    void aThousandTurnsTakeAFewRoundTrips() {
+        start(3, 8);
+        cluster.wires.setWeather(new Weather(0, 0, Latency.steady(16 * MILLI)));
+        LongSummaryStatistics slow = increment(1, Options.DEFAULT, 1100 * MILLI, pagesAnd(1000, A));
+        world.run(500 * MILLI);
+        increment(1, Options.DEFAULT, 0, A);
+        finish();
+
+        assertThat(mostRuns).isEqualTo(2);
+        assertThat(slow.getMax()).isLessThan(5 * SECOND);
+    }
+
+    @Test
+    void aWorkerThatQueuesForAHotKeyLeavesItsOtherKeysToOthers() {
+        start(3, 8);
+        increment(8, Options.DEFAULT, 2 * SECOND, A);
+        world.run(200 * MILLI);
+        increment(1, Options.DEFAULT, 2 * SECOND, pagesAnd(50, A));
+        world.run(4 * SECOND);
+
+        assertThat(longestUpdateOfPages(50)).isLessThan(200 * MILLI);
+        assertThat(mostRuns).isEqualTo(2);
+    }
+
+    @Test
+    void aWorkerThatWaitsForALongRunOfAYoungerOneLeavesItsOtherKeysToOthers() {
+        start(3, 8);
+        increment(1, Options.DEFAULT, 2 * SECOND, pagesAnd(50, A));
+        world.run(SECOND);
+        long younger = timestamp();
+        send(turn(A, younger, false));
+        List<LongSummaryStatistics> updates = new ArrayList<>();
+        for (int i = 0; i < 30; i++) {
+            world.run(300 * MILLI);
+            send(request(A, younger).setRenew(Request.Renew.newBuilder().setTurn(true)));
+            if (i == 10) {
+                updates.add(increment(1, Options.DEFAULT, 0, pagesAnd(50)));
+            }
+        }
+        finish();
+
+        assertThat(updates.get(0).getMax()).isLessThan(200 * MILLI);
+    }
+
+    @Test
+    void aCoordinatorHoldsNoTurnsForAClientThatQueuesAndMayBeDead() {
+        start(3, 1);
+        increment(8, Options.DEFAULT, 2 * SECOND, A);
+        world.run(3 * SECOND);
+        Coordinate.Builder order = Coordinate.newBuilder().setTicket(timestamp());
+        for (String key : pagesAnd(50, A)) {
+            order.getReadBuilder().addTurnsBuilder().setRow(ByteString.copyFromUtf8(key.replace("/", "")));
+        }
+        CompletableFuture<Response> read = ask(leader(0), Request.newBuilder().setCoordinate(order));
+        world.run(2 * SECOND);
+
+        assertThat(read).isNotDone();
+        assertThat(longestUpdateOfPages(50)).isLessThan(200 * MILLI);
+    }
+
+    @Test
+    void slowFunctionsOnTheSameManyKeysRunTwiceWithNoPauseBetween() {
+        start(3, 8);
+        LongSummaryStatistics slow = increment(5, Options.DEFAULT, 2 * SECOND, pagesAnd(100));
+        finish();
+
+        assertThat(mostRuns).isEqualTo(2);
+        assertThat(slow.getMax()).isLessThan(13 * SECOND);
+    }
+
+    @Test
+    void aSlowFunctionGetsTwoKeysThatSlowOnesHoldInTurn() {
+        start(3, 2);
+        end = world.now() + 40 * SECOND;
+        increment(3, Options.DEFAULT, 3 * SECOND, A);
+        world.run(1500 * MILLI);
+        increment(3, Options.DEFAULT, 3 * SECOND, B);
+        LongSummaryStatistics both = increment(1, Options.DEFAULT, 3 * SECOND, A, B);
+        finish();
+
+        assertThat(both.getMax()).isLessThan(25 * SECOND);
+    }
+
+    @Test
+    void aYieldingWaiterIsRefusedWhenAnOlderTicketIsThereOrComes() {
+        start(3, 1);
+        long ticket = timestamp();
+        send(turn(A, ticket, false));
+        assertThat(await(ask(leader(0), yielding(ticket + 1))).getCode()).isEqualTo(Response.Code.CONFLICT);
+
+        CompletableFuture<Response> older = ask(leader(0), yielding(ticket - 1));
+        world.run(100 * MILLI);
+        assertThat(older).isNotDone();
+        CompletableFuture<Response> oldest = ask(leader(0), yielding(ticket - 2));
+        assertThat(await(older).getCode()).isEqualTo(Response.Code.CONFLICT);
+        assertThat(await(ask(leader(0), yielding(ticket - 1))).getCode()).isEqualTo(Response.Code.CONFLICT);
+        send(turn(A, ticket, true));
+        assertThat(await(oldest).getCode()).isEqualTo(Response.Code.OK);
+    }
+
+    private static Request.Builder yielding(long ticket) {
+        return request(A, ticket).setTurn(Request.Turn.newBuilder().setYielding(true));
+    }
+
+    private static String[] pagesAnd(int pages, String... others) {
+        return Stream.concat(IntStream.range(0, pages).mapToObj(i -> "page" + i + "/"), Stream.of(others))
+                .toArray(String[]::new);
+    }
+
+    private long longestUpdateOfPages(int pages) {
+        LongSummaryStatistics updates = increment(1, Options.DEFAULT, 0, pagesAnd(pages));
+        finish();
+        return updates.getMax();
     }
 
     private long waitForTurn(long ticket) {

@@ -1,12 +1,14 @@
 package io.lhstore.client.engine;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.client.StoreException;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,12 +22,16 @@ import java.util.concurrent.CompletableFuture;
  * who tries next, never who commits.
  *
  * <p>With only one turn, a transaction with two hot keys would be refused at each in turn for ever. So it takes them
- * all, in key order, which rules out deadlock. It renews them as it does its locks, so only a dead or hung holder
- * loses one.
+ * all: it queues for one while it holds none, and then asks for the rest at once. If an older ticket is in the way, it
+ * lets go of all and queues there instead. That rules out deadlock, and the oldest always gets through. It renews its
+ * turns as it does its locks, so only a dead or hung holder loses one.
  */
 final class Turns {
     /** With more keys than this, the first turn would expire before the last was taken. */
     private static final int MOST_KEYS_UNRENEWED = 16;
+
+    /** How long it first keeps others waiting while it waits for a younger holder. It doubles, lest it starve. */
+    private static final int PATIENCE_MILLIS = 1000;
 
     private final Engine engine;
     private final NavigableSet<ByteString> wanted = new TreeSet<>(Keys.ORDER);
@@ -84,18 +90,107 @@ final class Turns {
     }
 
     /** Gives the start timestamp that came with the last turn, or 0. One from an earlier turn would be too old. */
-    CompletableFuture<Long> acquire(long deadline) {
-        CompletableFuture<Long> all = CompletableFuture.completedFuture(0L);
+    CompletableFuture<Long> acquire(int featureLevel, long deadline) {
         Runnable waited = engine.restraint.waiting();
         keepUntil(deadline);
+        CompletableFuture<Long> all = featureLevel >= Operation.RENEW_TURN.featureLevel() && wanted.size() > 1
+                ? gather(wanted.first(), PATIENCE_MILLIS, deadline)
+                : takeInKeyOrder(deadline);
+        return all.whenComplete((start, failure) -> waited.run());
+    }
+
+    /** For one key, or for leaders that know neither yielding nor renewal. The order rules out deadlock. */
+    private CompletableFuture<Long> takeInKeyOrder(long deadline) {
+        CompletableFuture<Long> all = CompletableFuture.completedFuture(0L);
         for (ByteString key : wanted) {
             all = all.thenCompose(previous -> await(key, deadline)).thenApply(granted -> {
-                engine.tally.turns++;
-                held.put(key, granted.getGrant());
+                hold(key, granted);
                 return granted.getCode() == Response.Code.OK ? granted.getTimestamp() : 0;
             });
         }
-        return all.whenComplete((start, failure) -> waited.run());
+        return all;
+    }
+
+    private CompletableFuture<Long> gather(ByteString first, long patience, long deadline) {
+        return await(first, deadline).thenCompose(granted -> {
+            hold(first, granted);
+            keepUntil(deadline);
+            return new Rest(patience, deadline).ask();
+        });
+    }
+
+    private void hold(ByteString key, Response granted) {
+        engine.tally.turns++;
+        held.put(key, granted.getGrant());
+    }
+
+    /** One try for all the turns that are missing. */
+    private final class Rest {
+        private final NavigableSet<ByteString> missing = new TreeSet<>(wanted);
+        private final List<Call> calls = new ArrayList<>();
+        private final CompletableFuture<Long> result = new CompletableFuture<>();
+        private final long patience;
+        private final long deadline;
+        private boolean ended;
+
+        Rest(long patience, long deadline) {
+            this.patience = patience;
+            this.deadline = deadline;
+            held.keySet().forEach(missing::remove);
+        }
+
+        CompletableFuture<Long> ask() {
+            for (ByteString key : List.copyOf(missing)) {
+                if (!ended) {
+                    Request.Builder request = request(key, false);
+                    request.getTurnBuilder().setYielding(true);
+                    calls.add(engine.calls.start(request, deadline, answer -> answered(key, answer), this::fail));
+                }
+            }
+            engine.timers.after(patience, () -> {
+                if (!ended) {
+                    queueFor(missing.first(), 2 * patience);
+                }
+            });
+            return result;
+        }
+
+        private void answered(ByteString key, Response answer) {
+            if (answer.getCode() == Response.Code.CONFLICT) {
+                queueFor(key, patience);
+                return;
+            }
+            hold(key, answer);
+            missing.remove(key);
+            if (missing.isEmpty()) {
+                ended = true;
+                result.complete(0L);
+            }
+        }
+
+        private void queueFor(ByteString key, long nextPatience) {
+            missing.remove(key);
+            letGo();
+            var unused = gather(key, nextPatience, deadline).whenComplete((start, failure) -> {
+                if (failure == null) {
+                    result.complete(start);
+                } else {
+                    result.completeExceptionally(failure);
+                }
+            });
+        }
+
+        private void fail(StoreException failure) {
+            letGo();
+            result.completeExceptionally(failure);
+        }
+
+        private void letGo() {
+            ended = true;
+            calls.forEach(engine.calls::cancel);
+            missing.forEach(Turns.this::release);
+            releaseAll();
+        }
     }
 
     /** The leader may hold the request a while longer, and would grant the oldest ticket a turn that nobody takes. */

@@ -70,8 +70,24 @@ final class Turns {
             }
             queue.waiting.put(ticket, new Waiter(call, queue.grant));
             onWanted.accept(cell);
+            refuseIfYielding(queue, ticket);
+            Long overtaken = queue.waiting.higherKey(ticket);
+            if (overtaken != null) {
+                refuseIfYielding(queue, overtaken);
+            }
         }
         grant(cell, queue);
+    }
+
+    /** One that holds other turns waits only at the head of a queue, and only for a younger holder. */
+    private static void refuseIfYielding(Queue queue, long ticket) {
+        Waiter waiter = queue.waiting.get(ticket);
+        if (waiter != null
+                && waiter.call.request().getTurn().getYielding()
+                && (queue.waiting.firstKey() < ticket || (queue.holder != 0 && queue.holder < ticket))) {
+            queue.waiting.remove(ticket);
+            waiter.call.reply(Code.CONFLICT);
+        }
     }
 
     /** It never gives a turn, since it may come after the commit that ended one. */
