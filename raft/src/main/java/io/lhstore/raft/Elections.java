@@ -79,7 +79,7 @@ final class Elections {
     }
 
     void campaign(boolean preVote) {
-        if (raft.isHollow() || !host.fitToLead()) {
+        if (raft.isHollow() || !host.fitToLead() || !raft.countsForItself()) {
             return;
         }
         bereft = false;
@@ -96,7 +96,7 @@ final class Elections {
                 .setCommit(raft.commit())
                 .setProven(raft.isProven())
                 .build();
-        RaftMessage ownVote = grant(Kind.VOTED, request).build();
+        RaftMessage ownVote = raft.weigh(grant(Kind.VOTED, request).build());
         postpone();
         host.afterSync(() -> {
             if (candidate == campaign) {
@@ -195,8 +195,7 @@ final class Elections {
     }
 
     private RaftMessage.Builder grant(Kind kind, RaftMessage request) {
-        return raft.standing()
-                .sign(raft.message(kind))
+        return raft.sign(raft.message(kind))
                 .setTerm(request.getTerm())
                 .setBoot(request.getBoot());
     }

@@ -107,6 +107,6 @@ final class Follower {
     }
 
     private RaftMessage.Builder answer(Kind kind) {
-        return raft.standing().sign(raft.message(kind));
+        return raft.sign(raft.message(kind));
     }
 }

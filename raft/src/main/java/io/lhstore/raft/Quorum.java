@@ -8,7 +8,8 @@ import java.util.function.Function;
 /**
  * The restart rule's test, for elections, commits and confirmation rounds alike. A replica that restarted may have an
  * old disk, so until it is proven it never stands in for a missing voter. One that was emptied is never part of the
- * majority either: all that its word shows is that no voter is missing.
+ * majority either: all that its word shows is that no voter is missing. Even that is enough only among the
+ * present voters: former ones may have any disks.
  */
 final class Quorum {
     private Quorum() {}
@@ -19,8 +20,9 @@ final class Quorum {
 
     /** Whether voters in these standings are a quorum of so many. */
     static boolean reached(int voters, Collection<Standing> agreeing) {
-        int intact = agreeing.size() - Collections.frequency(agreeing, Standing.EMPTIED);
-        return reached(voters, agreeing.size(), intact, Collections.frequency(agreeing, Standing.PROVEN));
+        int any = agreeing.size() - Collections.frequency(agreeing, Standing.VOID);
+        int intact = any - Collections.frequency(agreeing, Standing.EMPTIED);
+        return reached(voters, any, intact, Collections.frequency(agreeing, Standing.PROVEN));
     }
 
     private static boolean reached(int voters, int any, int intact, int proven) {
@@ -33,7 +35,7 @@ final class Quorum {
         long best = 0;
         for (Progress voter : voters) {
             Reach reach = reaches.apply(voter);
-            best = highestIfReached(voters, reaches, best, reach.any);
+            best = highestIfReached(voters, reaches, best, reach.counted);
             best = highestIfReached(voters, reaches, best, reach.intact);
             best = highestIfReached(voters, reaches, best, reach.proven);
         }
@@ -50,7 +52,7 @@ final class Quorum {
         int proven = 0;
         for (Progress voter : voters) {
             Reach reach = reaches.apply(voter);
-            any += reach.any >= number ? 1 : 0;
+            any += reach.counted >= number ? 1 : 0;
             intact += reach.intact >= number ? 1 : 0;
             proven += reach.proven >= number ? 1 : 0;
         }

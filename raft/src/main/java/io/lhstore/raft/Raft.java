@@ -319,7 +319,8 @@ public final class Raft {
         elections.campaign(false);
     }
 
-    public void receive(int from, RaftMessage message) {
+    public void receive(int from, RaftMessage received) {
+        RaftMessage message = weigh(received);
         Kind kind = message.getKind();
         if (kind == Kind.PRE_VOTE) {
             elections.answerPreVote(from, message);
@@ -416,6 +417,30 @@ public final class Raft {
 
     RaftMessage.Builder message(Kind kind) {
         return RaftMessage.newBuilder().setGroup(group).setKind(kind).setTerm(term);
+    }
+
+    /** Says how far this replica's word can be relied on. */
+    RaftMessage.Builder sign(RaftMessage.Builder message) {
+        return standing.sign(message).setOldestConfiguration(isEmptied() ? host.oldestConfiguration() : 0);
+    }
+
+    /** Drops the sender's condition on the configuration, if this replica meets it. */
+    RaftMessage weigh(RaftMessage message) {
+        long oldest = message.getOldestConfiguration();
+        return oldest != 0 && hasConfigurationFrom(oldest)
+                ? message.toBuilder().clearOldestConfiguration().build()
+                : message;
+    }
+
+    /** Whether its word counts in its own configuration. */
+    boolean countsForItself() {
+        return !isEmptied() || hasConfigurationFrom(host.oldestConfiguration());
+    }
+
+    /** A later one that is not applied shows nothing: a deposed leader may have appended it. */
+    private boolean hasConfigurationFrom(long index) {
+        return index <= appliedPoint().getConfigurationIndex()
+                || (index > applied && index <= log.last() && log.entry(index).hasConfiguration());
     }
 
     Standing standing() {

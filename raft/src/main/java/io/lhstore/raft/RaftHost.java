@@ -19,6 +19,14 @@ public interface RaftHost {
     /** Makes it durable that the replica no longer counts as {@linkplain Raft#isEmptied emptied}. */
     void logRefilled();
 
+    /**
+     * For an emptied replica: the index of the oldest configuration that the group may still be in, as learned after
+     * this start. {@link Long#MAX_VALUE} until then. The replica has forgotten any change of members that it saw.
+     */
+    default long oldestConfiguration() {
+        return 0;
+    }
+
     /** Runs the action once all that was logged so far is durable. Actions run in the order given. */
     void afterSync(Runnable action);
 

@@ -4,6 +4,8 @@ import io.lhstore.protocol.wire.RaftMessage;
 
 /** How far a replica's word can be relied on, from least to most. Every vote and acknowledgement carries it. */
 enum Standing {
+    /** Emptied, and the configuration may be one that the group has left. Its word counts for nothing. */
+    VOID,
     /** An earlier disk of its node may have held this group, and it has not been proven since. Survives restarts. */
     EMPTIED,
     /** Nothing is known to be lost, but the disk that it started on could be an old copy. */
@@ -11,7 +13,11 @@ enum Standing {
     /** It has forgotten nothing that matters. */
     PROVEN;
 
+    /** For a message that {@link Raft#weigh} has seen. */
     static Standing of(RaftMessage sender) {
+        if (sender.getOldestConfiguration() != 0) {
+            return VOID;
+        }
         return sender.getProven() ? PROVEN : sender.getEmptied() ? EMPTIED : RESTARTED;
     }
 

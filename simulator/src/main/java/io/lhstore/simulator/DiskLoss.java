@@ -101,10 +101,12 @@ final class DiskLoss {
         return severalEmptied;
     }
 
-    /** With a machine gone for good, a restart of another makes buckets wait until an operator vouches for disks. */
+    /** With a machine gone or emptied, a restart of another can make groups wait until an operator vouches for disks. */
     void trustSurvivors() {
         if (forgetful != null && forgetful.isDestroyed()) {
             Advice.trust(cluster, cluster.running());
+        } else if (!suspects.isEmpty() && (forgetful != null || severalEmptied)) {
+            Advice.trustBesideEmptied(cluster, host -> !host.equals(forgetful));
         }
     }
 

@@ -4,6 +4,7 @@ import io.lhstore.protocol.FeatureLevel;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.RecoveryPlans;
 import io.lhstore.protocol.SweepPlans;
 import io.lhstore.protocol.wire.LostGroup;
@@ -366,6 +367,11 @@ final class Diagnosis {
                 .toList();
         List<Integer> doubted =
                 unproven.stream().filter(id -> !blank.contains(id)).toList();
+        if (down.isEmpty() && !emptied.isEmpty() && up - emptied.size() <= majority && !doubted.isEmpty() && !canConfirmTable()) {
+            return "waiting under the restart rule: " + nodes(emptied) + " came back empty while " + nodes(doubted)
+                    + " restarted, so the group may since have moved to nodes that these have forgotten. Start any"
+                    + " other nodes; or, only" + trust(doubted);
+        }
         if (up - emptied.size() > majority || down.isEmpty() || (blank.isEmpty() && doubted.isEmpty())) {
             List<Integer> copying =
                     voters.stream().filter(id -> isCopying(group, id)).toList();
@@ -383,7 +389,16 @@ final class Diagnosis {
         return "waiting under the restart rule: " + nodes(doubted) + " restarted without " + nodes(down)
                 + ", and a restarted disk could be an old copy. "
                 + (givenUp ? "Only" : "Start " + nodes(down) + "; or, only")
-                + " if the restarted disk is surely current, run "
+                + trust(doubted);
+    }
+
+    /** Until then, an emptied replica counts as missing. */
+    private boolean canConfirmTable() {
+        return leaders.containsKey(Groups.CONTROL) && layout.featureLevel() >= Operation.CONFIRM_TABLE.featureLevel();
+    }
+
+    private static String trust(List<Integer> doubted) {
+        return " if the restarted disk is surely current, run "
                 + doubted.stream().map(id -> "`lhstore node trust " + id + "`").collect(Collectors.joining(" and "))
                 + ".";
     }

@@ -40,6 +40,11 @@ record ReplicaHost(Replica replica, Context context, Replicas replicas) implemen
     }
 
     @Override
+    public long oldestConfiguration() {
+        return replicas.confirmedTable.oldestConfiguration(replica.group());
+    }
+
+    @Override
     public void afterSync(Runnable action) {
         context.log.afterSync(() -> {
             action.run();

@@ -49,6 +49,7 @@ public final class Replicas {
     final Beats beats;
     final LeaseQuota leases;
     final Rota rota;
+    final ConfirmedTable confirmedTable;
 
     /** As of the last heartbeat. */
     final Int2IntOpenHashMap laggingByNode = new Int2IntOpenHashMap();
@@ -93,6 +94,7 @@ public final class Replicas {
         tails = new Tails(context, rota.active(), sender);
         receiver = new SnapshotReceiver(context, this);
         mover = new Mover(context, this);
+        confirmedTable = new ConfirmedTable(context);
         fullDisks = new FullDisks(context, this);
         heartbeat = context.every(Setting.HEARTBEAT_MILLIS);
         backlogLimit = 2 * context.settings.get(Setting.BACKLOG_BYTES);
@@ -222,6 +224,7 @@ public final class Replicas {
         warmUp.review(busy.size(), all.size() / context.layout.parameters().getReplicas(), context.now());
         receiver.tick();
         fullDisks.tick();
+        confirmedTable.tick();
         events.tick();
         countLagging();
         rota.endBeat();

@@ -1,0 +1,54 @@
+package io.lhstore.core.replica;
+
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.PeerContext;
+import io.lhstore.protocol.Operation;
+import io.lhstore.protocol.wire.Placement;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+
+/**
+ * Tells emptied replicas which configurations are over. The node may have got its table from former members, so it goes
+ * only by one that a quorum of the control group has confirmed since it started. Once is enough: a later change of
+ * members is seen by this replica, or by a majority without it.
+ */
+final class ConfirmedTable {
+    private static final long UNKNOWN = Long.MAX_VALUE;
+
+    private final Context context;
+    private long version = UNKNOWN;
+    private boolean needed;
+    private boolean asking;
+
+    ConfirmedTable(Context context) {
+        this.context = context;
+    }
+
+    /** A bucket that the table lacks has not moved yet. */
+    long oldestConfiguration(int group) {
+        needed = true;
+        if (context.layout.version() < version) {
+            return UNKNOWN;
+        }
+        Placement placement = context.layout.placement(group);
+        return placement == null ? 0 : placement.getConfigIndex();
+    }
+
+    void tick() {
+        if (needed && version == UNKNOWN && !asking && context.layout.featureLevel() >= Operation.CONFIRM_TABLE.featureLevel()) {
+            asking = true;
+            Request request = Request.newBuilder()
+                    .setFetchTable(Request.FetchTable.newBuilder()
+                            .setSince(context.layout.version())
+                            .setPage(0)
+                            .setConfirmed(true))
+                    .build();
+            context.questions.add(new PeerContext.Question(request, answer -> {
+                asking = false;
+                if (answer.getCode() == Response.Code.OK) {
+                    version = answer.getTable().getVersion();
+                }
+            }));
+        }
+    }
+}
