@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -43,6 +44,9 @@ final class Nemesis {
             List.of(Fault.KILL, Fault.KILL, Fault.PAUSE, Fault.ISOLATE, Fault.SPLIT_BRAIN, Fault.CUT_LINKS, Fault.MUTE);
     /** Each takes another port. */
     private static final int MOST_NODES_ADDED = 90;
+
+    /** The nodes that this takes. */
+    private static final int FIVE_CONTROL_VOTERS = 5;
 
     private static final int FRAMES_PER_LOSS = 300;
     private static final Duration FAILOVER = Duration.ofMillis(2500);
@@ -87,6 +91,9 @@ final class Nemesis {
         }
         rest(random.nextInt(4) == 0 ? 12_000 : 4000);
         heal();
+        if ((first == Fault.WIPE || first == Fault.OLD_DISK) && members.size() < FIVE_CONTROL_VOTERS) {
+            awaitRefill(node);
+        }
         if (first == Fault.DRAIN_NODE && members.size() > firstSize) {
             retire(node);
         }
@@ -175,6 +182,22 @@ final class Nemesis {
         restart(node);
         journal.say("  node " + node + " is back with another disk");
         Patience.sleep(FAILOVER);
+    }
+
+    /** Of three control voters, one emptied and one restarted wait for the trust that {@code status} advises. */
+    private void awaitRefill(int forgetful) {
+        Patience.await("node " + forgetful + " being refilled", () -> {
+            String problems = admin.status().problems().stream()
+                    .filter(problem -> problem.contains("empty"))
+                    .collect(Collectors.joining(" "));
+            for (int node : members) {
+                if (node != forgetful && problems.contains("`lhstore node trust " + node + "`")) {
+                    journal.say("  node " + node + " is trusted, as advised");
+                    admin.trust(node);
+                }
+            }
+            return problems.isEmpty() ? null : problems;
+        });
     }
 
     /** No fault may come on top: with one node gone for good, a restart of another needs an operator's trust. */
