@@ -4,6 +4,7 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.wire.Placement;
+import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 
@@ -24,9 +25,13 @@ final class ConfirmedTable {
         this.context = context;
     }
 
+    /** Only a voter's word counts, so a learner has no need to ask. */
+    void notice(Replica replica, RaftMessage message) {
+        needed |= replica.raft().isEmptied() && (replica.isHome() || message.getKind() == RaftMessage.Kind.PRE_VOTE);
+    }
+
     /** A bucket that the table lacks has not moved yet. */
     long oldestConfiguration(int group) {
-        needed = true;
         if (context.layout.version() < version) {
             return UNKNOWN;
         }

@@ -176,6 +176,7 @@ public final class Replicas {
         boolean congested = message.getEntriesCount() > 0 && context.backlogBytes() > backlogLimit;
         if (!congested && message.getGroup() >= Groups.ORACLE) {
             Replica replica = encounter(message.getGroup());
+            confirmedTable.notice(replica, message);
             replica.receive(from, message);
             boolean behind = message.getKind() == RaftMessage.Kind.APPEND
                     && message.getCommit() > replica.raft().lastIndex()
