@@ -18,12 +18,13 @@ It is refilled as before. The control group follows the same rule, so it must fi
 | Keep three restarted nodes with one empty disk serving | Impossible. Their disks and messages are the same as in the bug, and none of them knows of nodes 4 and 5. |
 | Drop the third kind of quorum | After a power loss with one bad disk, a large cluster would need `node trust` on most of its nodes. |
 | Go by any directive of a control leader | A deposed one sends those too. |
+| Have learners ask for the confirmation too | Built first. Their word never counts, and the extra request moved three seeded tests of load over their limits. |
 | Refuse only votes, or only snapshots | The deposed leader's reads need neither. |
 | Let an unconfirmed node ignore its groups | No disk would be refilled while the control group is down. |
 | Count no emptied voter during a move | A node that is away for a new disk has repairs ordered for all its buckets. So the replicas that the table lists stay under the promise until it records the move's end. |
 | Stop a revived history when the true members return | Not built. The wrong answers are given by then. It now takes two old disks, or trust in one. |
 
-**Test.** `FormerMembersFaultsTest`. Seven of its eleven cases failed without the fix, one with the stale value from a deposed leader.
+**Test.** `FormerMembersFaultsTest`. Seven of its cases failed without the fix, one with the stale value from a deposed leader.
 
 **Cost.** A control group of three with one emptied and one restarted voter waits for `node trust`, which `status` advises. So does a cluster of three or four
 nodes after a power loss that damages one disk. Other groups in that state wait for the control group, and below feature level 4 for `node trust`.

@@ -101,6 +101,19 @@ class FormerMembersFaultsTest extends Script {
         assertThat(get("k/")).isEqualTo("before");
     }
 
+    @Test
+    void beforeAnUpgradeIsOverNoTableIsConfirmedAndStatusAdvisesTrust() {
+        featureLevel = 3;
+        List<Host> holders = startOn(3, 3);
+        holders.forEach(Host::crash);
+        holders.getFirst().replaceDisk(Disk.empty());
+        holders.forEach(Host::start);
+
+        assertNobodyServes(3);
+        Advice.trust(cluster, cluster.running());
+        assertThat(get("k/")).isEqualTo("before");
+    }
+
     private List<Host> startOn(int count, int control) {
         controlNodes = control;
         replicas = count;
