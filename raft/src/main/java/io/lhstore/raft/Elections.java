@@ -195,9 +195,7 @@ final class Elections {
     }
 
     private RaftMessage.Builder grant(Kind kind, RaftMessage request) {
-        return raft.sign(raft.message(kind))
-                .setTerm(request.getTerm())
-                .setBoot(request.getBoot());
+        return raft.sign(raft.message(kind)).setTerm(request.getTerm()).setBoot(request.getBoot());
     }
 
     /** A child of a rebuilt bucket counts its terms anew, so terms compare only within a generation. */

@@ -99,9 +99,10 @@ class DeletedMeansGoneTest {
         assertThat(damaged).isNotEmptyDirectory();
 
         List.of(2, 3).forEach(cluster::start);
-        await().atMost(PATIENCE).ignoreExceptions().until(() -> String.join(
-                        "\n", store.admin().status().problems())
-                .contains("`lhstore node trust 2` and `lhstore node trust 3`"));
+        await().atMost(PATIENCE)
+                .ignoreExceptions()
+                .until(() -> String.join("\n", store.admin().status().problems())
+                        .contains("`lhstore node trust 2` and `lhstore node trust 3`"));
         assertThat(damaged).isNotEmptyDirectory();
         List.of(2, 3).forEach(store.admin()::trust);
         await().atMost(PATIENCE).until(() -> Files.notExists(damaged));

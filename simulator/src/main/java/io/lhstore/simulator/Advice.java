@@ -27,7 +27,8 @@ final class Advice {
         Status status =
                 Status.of(cluster.layout, inReach.stream().map(Host::inspect).toList());
         cluster.world.trace("operator", () -> "** status: " + status.problems());
-        TRUST.matcher(String.join("\n", status.problems().stream().filter(heeded).toList()))
+        TRUST.matcher(String.join(
+                        "\n", status.problems().stream().filter(heeded).toList()))
                 .results()
                 .map(advice -> cluster.host(Integer.parseInt(advice.group(1))))
                 .distinct()

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.client.UnavailableException;
+import io.lhstore.client.admin.Status;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.Directive;
@@ -83,6 +84,11 @@ class FormerMembersFaultsTest extends Script {
         nodes.forEach(Host::start);
 
         assertNobodyServes(0);
+        assertThat(Status.of(cluster.layout, nodes.stream().map(Host::inspect).toList())
+                        .problems())
+                .singleElement()
+                .asString()
+                .contains("node 1 came back empty", "node trust 2", "node trust 3");
         Advice.trust(cluster, cluster.running());
         assertThat(get("k/")).isEqualTo("before");
     }
@@ -133,8 +139,11 @@ class FormerMembersFaultsTest extends Script {
                 "they have joined",
                 () -> newcomers.stream().allMatch(host -> cluster.member(host).isPresent()));
         leaving.forEach(this::drain);
-        eventually("all groups have moved", () -> List.of(Groups.ORACLE, Groups.CONTROL, 0).stream()
-                .allMatch(group -> cluster.layout.replicas(group).stream().noneMatch(ids::contains)));
+        eventually(
+                "all groups have moved",
+                () -> List.of(Groups.ORACLE, Groups.CONTROL, 0).stream()
+                        .allMatch(
+                                group -> cluster.layout.replicas(group).stream().noneMatch(ids::contains)));
         put("k/", "after");
         seconds(2);
         return newcomers;

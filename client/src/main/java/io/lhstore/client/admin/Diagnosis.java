@@ -50,6 +50,7 @@ final class Diagnosis {
     private int mayFail = Integer.MAX_VALUE;
     private int zonesMayFail = Integer.MAX_VALUE;
     private boolean majorityLost;
+    private boolean refillWaits;
 
     private Diagnosis(Survey survey, Set<Integer> stopping) {
         this.stopping = stopping;
@@ -101,7 +102,7 @@ final class Diagnosis {
         outages.forEach((trouble, groups) -> problems.add(name(groups) + ": " + trouble));
         nodes.forEach(node -> describe(node, problems));
         weaknesses.forEach((trouble, groups) -> problems.add(name(groups) + ": " + trouble));
-        if (!refilling.isEmpty() && !majorityLost) {
+        if (!refilling.isEmpty() && !majorityLost && !refillWaits) {
             problems.add(
                     nodes(refilling) + " started with an empty disk, which is being filled. This needs no action.");
         }
@@ -367,7 +368,12 @@ final class Diagnosis {
                 .toList();
         List<Integer> doubted =
                 unproven.stream().filter(id -> !blank.contains(id)).toList();
-        if (down.isEmpty() && !emptied.isEmpty() && up - emptied.size() <= majority && !doubted.isEmpty() && !canConfirmTable()) {
+        if (down.isEmpty()
+                && !emptied.isEmpty()
+                && up - emptied.size() <= majority
+                && !doubted.isEmpty()
+                && !canConfirmTable()) {
+            refillWaits = true;
             return "waiting under the restart rule: " + nodes(emptied) + " came back empty while " + nodes(doubted)
                     + " restarted, so the group may since have moved to nodes that these have forgotten. Start any"
                     + " other nodes; or, only" + trust(doubted);

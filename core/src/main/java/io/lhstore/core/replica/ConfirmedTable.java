@@ -40,7 +40,10 @@ final class ConfirmedTable {
     }
 
     void tick() {
-        if (needed && version == UNKNOWN && !asking && context.layout.featureLevel() >= Operation.CONFIRM_TABLE.featureLevel()) {
+        if (needed
+                && version == UNKNOWN
+                && !asking
+                && context.layout.featureLevel() >= Operation.CONFIRM_TABLE.featureLevel()) {
             asking = true;
             Request request = Request.newBuilder()
                     .setFetchTable(Request.FetchTable.newBuilder()
