@@ -1,6 +1,8 @@
 package io.lhstore.backup;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,6 +43,11 @@ final class S3Connection {
 
     private static final BackoffStrategy BACKOFF =
             BackoffStrategy.exponentialDelay(Duration.ofMillis(100), Duration.ofSeconds(10));
+
+    private static final Duration PAUSE = Duration.ofMillis(200);
+
+    /** A file that is rewritten in place is empty for a moment. */
+    private static final int MOST_KEY_READS = 10;
 
     /** The SDK does not say what it was waiting out when a call's time is up. */
     private static final ThreadLocal<Throwable> LAST_FAILURE = new ThreadLocal<>();
@@ -119,15 +126,40 @@ final class S3Connection {
         return patience;
     }
 
+    /** Also repeats what the SDK does not: an answer that ends after its headers, and the reading of the keys. */
     <T> T ask(String url, Function<S3Client, T> request) throws IOException {
+        long began = System.nanoTime();
+        for (int keyReads = 1; ; ) {
+            try {
+                return askSdk(url, request);
+            } catch (BadKeysException e) {
+                if (keyFile == null || keyReads++ == MOST_KEY_READS) {
+                    throw new PlaceRefusedException(String.valueOf(e.getMessage()));
+                }
+            } catch (UncheckedIOException e) {
+                if (System.nanoTime() - began > patience.toNanos()) {
+                    throw gaveUp(url, e);
+                }
+            }
+            try {
+                Thread.sleep(PAUSE.toMillis());
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException(url + ": interrupted");
+            }
+        }
+    }
+
+    private IOException gaveUp(String url, Throwable last) {
+        return new IOException("%s: gave up after %d s: %s".formatted(url, patience.toSeconds(), describe(last)));
+    }
+
+    private <T> T askSdk(String url, Function<S3Client, T> request) throws IOException {
         try {
             return request.apply(client);
-        } catch (BadKeysException e) {
-            throw new PlaceRefusedException(String.valueOf(e.getMessage()));
         } catch (ApiCallTimeoutException e) {
             Throwable last = LAST_FAILURE.get();
-            throw new IOException("%s: gave up after %d s: %s"
-                    .formatted(url, patience.toSeconds(), describe(last == null ? e : last)));
+            throw gaveUp(url, last == null ? e : last);
         } catch (SdkException e) {
             if (e instanceof S3Exception answer
                     && Set.of(301, 400, 401, 403, 404).contains(answer.statusCode())) {

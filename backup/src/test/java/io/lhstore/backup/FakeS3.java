@@ -26,6 +26,7 @@ final class FakeS3 implements AutoCloseable {
     final AtomicBoolean loseACompletion = new AtomicBoolean();
     final AtomicBoolean breakADownload = new AtomicBoolean();
     final AtomicBoolean breakAListing = new AtomicBoolean();
+    volatile String brokenListing = "<ListBucketResult><Contents>";
     volatile boolean heedsConditions = true;
     volatile String key = "key";
 
@@ -70,7 +71,7 @@ final class FakeS3 implements AutoCloseable {
             complete(x, name);
         } else if (name.isEmpty() && breakAListing.getAndSet(false)) {
             x.sendResponseHeaders(200, 1000);
-            x.getResponseBody().write("<ListBucketResult><Contents>".getBytes(ISO_8859_1));
+            x.getResponseBody().write(brokenListing.getBytes(ISO_8859_1));
             x.getResponseBody().flush();
         } else if (name.isEmpty()) {
             send(

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -35,6 +37,30 @@ class S3FaultsTest {
 
         assertThat(archive.list()).containsExactly("file");
         assertThat(server.breakAListing).isFalse();
+    }
+
+    @Test
+    void soIsOneThatBreaksOffAfterItsHeaders() throws IOException {
+        server.brokenListing = "";
+        server.breakAListing.set(true);
+
+        assertThat(archive().list()).isEmpty();
+        assertThat(server.breakAListing).isFalse();
+    }
+
+    @Test
+    void aFileOfKeysMayBeEmptyForAMoment() throws Exception {
+        Archive archive = archive();
+        Files.writeString(folder.resolve("keys"), "");
+        FutureTask<Set<String>> listing = new FutureTask<>(archive::list);
+        Thread caller = Thread.ofPlatform().start(listing);
+        while (caller.isAlive() && caller.getState() != Thread.State.TIMED_WAITING) {
+            Thread.onSpinWait();
+        }
+
+        writeKeys("keys");
+
+        assertThat(listing.get()).isEmpty();
     }
 
     @Test
