@@ -416,6 +416,20 @@ class ShelfFaultsTest extends Script {
         assertAllRunOnce(all);
     }
 
+    @Test
+    void itsFirstRoundsNotificationsGoThoughARollbackCameAfterThem() {
+        start(3, 1);
+        List<ByteString> earlier = deleteRowsAndAWideOne();
+        long first = beginRestore();
+        load(first, loads());
+        assertThat(send(rollback("late/", timestamp())).getCode()).isEqualTo(Response.Code.OK);
+        order(JobOrder.newBuilder().setRound(first).setStartOver("a file has changed"));
+        order(JobOrder.newBuilder().setRound(awaitLoading()).setFinish(JobProgress.getDefaultInstance()));
+        awaitRestore(ClusterJob.State.DONE);
+
+        assertAllRunOnce(earlier);
+    }
+
     private List<ByteString> deleteRowsAndAWideOne() {
         define("c");
         return delete(IntStream.range(0, 300).mapToObj(i -> i < 200 ? "gone" + i + "/c" : "wide/c" + i));

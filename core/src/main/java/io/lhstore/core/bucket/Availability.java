@@ -13,12 +13,14 @@ public final class Availability {
     private long horizon;
     private boolean awaiting;
     private RestoreStep step;
+    private long loadedAt;
     private @Nullable Unloading unloading;
 
     Availability(BucketState image) {
         horizon = image.getHorizon();
         awaiting = image.getAwaiting();
         step = image.getRestore();
+        loadedAt = image.getLoadedAt();
         unloading = image.hasUnloading() ? image.getUnloading() : null;
     }
 
@@ -48,8 +50,8 @@ public final class Availability {
         return own.contains(unloading.getFrom()) ? new Range(unloading.getFrom(), own.last()) : own;
     }
 
-    void beginUnloading(RestoreStep next, long loadedAt) {
-        unloading = Unloading.newBuilder().setStep(next).setLoadedAt(loadedAt).build();
+    void beginUnloading(RestoreStep next, long from) {
+        unloading = Unloading.newBuilder().setStep(next).setLoadedAt(from).build();
     }
 
     void unloadedThrough(long position, Range own) {
@@ -63,10 +65,17 @@ public final class Availability {
         horizon = Math.max(horizon, timestamp);
     }
 
-    void noteLoad() {
+    /** @param timestamp 0 if it is not to be kept */
+    void noteLoad(long timestamp) {
         if (!step.getLoaded()) {
             step = step.toBuilder().setLoaded(true).build();
+            loadedAt = timestamp;
         }
+    }
+
+    /** The timestamp of this step's loads, or 0. */
+    long loadedAt() {
+        return loadedAt;
     }
 
     /** Whether the rows must go for that step. */
@@ -85,11 +94,12 @@ public final class Availability {
         }
         awaiting |= next.getKind() == Kind.SPOILED || next.getLost();
         step = next;
+        loadedAt = 0;
         unloading = null;
     }
 
     BucketState.Builder save(BucketState.Builder image) {
-        image.setHorizon(horizon).setAwaiting(awaiting);
+        image.setHorizon(horizon).setAwaiting(awaiting).setLoadedAt(loadedAt);
         if (unloading != null) {
             image.setUnloading(unloading);
         }

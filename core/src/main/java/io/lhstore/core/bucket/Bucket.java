@@ -298,8 +298,8 @@ public final class Bucket implements Machine {
     }
 
     private void fill(BucketCommand.Fill fill) {
-        availability.noteLoad();
         long commit = fill.commit();
+        availability.noteLoad(pending.shelf().isInUse() ? commit : 0);
         boolean isNew = pending.loadsFirst(fill.noticesId());
         LoadPage entry = new LoadPage(fill.page());
         while (entry.next()) {
@@ -334,8 +334,10 @@ public final class Bucket implements Machine {
         }
     }
 
+    /** The step of a restore that has started over has no timestamp, and rollback markers may be newer than the loads. */
     private long loadedAt(RestoreStep step) {
-        return step.getTimestamp() != 0 ? step.getTimestamp() : newest;
+        long known = availability.loadedAt();
+        return known != 0 ? known : step.getTimestamp() != 0 ? step.getTimestamp() : newest;
     }
 
     /** A clearing is void if the shelf has got a row since the leader read it. The leader then reads again. */
