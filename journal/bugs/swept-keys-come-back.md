@@ -20,18 +20,22 @@ To repeat them without hiding lost: the keys would be readable for as long as a 
 
 Refilled keys all count as new, so there the bucket leaves them out as it loads: every key in a backup is older than a deletion that began after it. The restore's count of keys includes them.
 
+A rebuilt control group lists those of its table. A rewind that it has forgotten is one more write of the period in doubt.
+
 It leaves out what it can't know to be wanted, and the report names those as before:
 
 | case | why |
 |---|---|
 | A rewind may have brought the keys back | The survivor or the backup may have the only right values. |
-| The control group is lost too | It may have forgotten such a rewind, and has lost its archive. |
+| The control group is lost too, and the deletion has left the table | Its archive is lost. A surviving replica's could be handed over in the plan, which was not tried. |
+| The control group is lost before the other nodes hear of the deletion's end | Their table can't tell it from one that was stopped. The report names it as stopped. |
 | The backup was taken during the deletion | A full backup has no commit timestamps, so a key that the deletion spared looks like one that it had yet to reach. |
 | Expiry rules | One that runs deletes a survivor's keys again. Refilled keys count as new, as restored ones do. |
 
 ## Test
 
-`LostSweepsFaultsTest`: without the fix, the survivor and the refill had all the keys. `aDeletionThatWasRewoundIsNotRepeated` guards the exception, and the cases of a lost control group and of a backup during the deletion are expected to fail.
+`LostSweepsFaultsTest`: without the fix, the survivor and the refill had all the keys. `aDeletionThatWasRewoundIsNotRepeated` guards the exception, and the cases of a lost archive, of an end that nobody heard of and of a backup during the deletion are expected to fail.
+The latter needs each key's commit timestamp in the backup and in the load, which was not tried.
 
 ## Cost
 

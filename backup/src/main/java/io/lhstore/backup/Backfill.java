@@ -36,7 +36,7 @@ record Backfill(String observer, String rowPrefix, String columnPrefix, long wri
                         HexFormat.of().formatHex(plan.getTask().getRowPrefix().toByteArray()),
                         HexFormat.of()
                                 .formatHex(plan.getTask().getColumnPrefix().toByteArray()),
-                        plan.getWrittenBefore() == 0 ? snapshot : plan.getWrittenBefore(),
+                        plan.getWrittenBefore() == 0 ? snapshot : SweepPlans.bound(plan),
                         fresh ? plan.getPosition() : 0))
                 .toList();
         if (!running.isEmpty() && featureLevel < FEATURE_LEVEL) {

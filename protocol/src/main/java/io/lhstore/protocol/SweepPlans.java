@@ -47,6 +47,18 @@ public final class SweepPlans {
         return plan.getTimestamp() != 0 && plan.getTimestamp() < snapshot && snapshot < end(plan);
     }
 
+    /** Whether the pass is for a key that was last written then. */
+    public static boolean covers(SweepPlan plan, long commit) {
+        return commit < plan.getWrittenBefore() || plan.getRefillsList().contains(commit);
+    }
+
+    /** Above every commit that it {@link #covers}. */
+    public static long bound(SweepPlan plan) {
+        return plan.getRefillsList().stream()
+                .mapToLong(refill -> refill + 1)
+                .reduce(plan.getWrittenBefore(), Math::max);
+    }
+
     /** Whether the task may change that key. A combiner's queue has additions for any keys, so its prefix must name it. */
     public static boolean takes(SweepTask task, ByteString key) {
         int columnAt = Keys.HEADER_BYTES + Keys.rowLength(key);

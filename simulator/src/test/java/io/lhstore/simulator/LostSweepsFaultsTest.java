@@ -8,15 +8,18 @@ import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.JobProgress;
 import io.lhstore.protocol.wire.KeyGap;
+import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.SweepPlan;
+import io.lhstore.protocol.wire.SweepTask;
 import io.lhstore.protocol.wire.SweepTask.Action;
 import io.lhstore.simulator.world.Host;
 import java.util.ArrayList;
@@ -80,9 +83,36 @@ class LostSweepsFaultsTest extends SweepScript {
         assertThat(values(KEYS)).containsOnly("old");
     }
 
+    @Test
+    void aDeletionWhoseEndTheNodesHaveHeardOfOutlastsTheControlGroup() {
+        loseBucketAfter(
+                () -> {
+                    end(submit(task(Action.DELETE)));
+                    seconds(2);
+                },
+                true);
+
+        assertThat(values(KEYS)).containsOnly(ABSENT);
+    }
+
     @KnownIssue("the deleted keys")
     void aDeletionOutlastsTheControlGroupToo() {
         loseBucketAfter(() -> end(submit(task(Action.DELETE))), true).release();
+
+        seconds(10);
+        assertThat(values(KEYS)).as("the deleted keys").containsOnly(ABSENT);
+    }
+
+    @KnownIssue("the deleted keys")
+    void soDoesOneThatHasLeftTheTable() {
+        loseBucketAfter(
+                        () -> {
+                            end(submit(task(Action.DELETE)));
+                            IntStream.range(0, 8)
+                                    .forEach(_ -> end(submit(task(Action.DELETE).setDryRun(true))));
+                        },
+                        true)
+                .release();
 
         seconds(10);
         assertThat(values(KEYS)).as("the deleted keys").containsOnly(ABSENT);
@@ -132,7 +162,52 @@ class LostSweepsFaultsTest extends SweepScript {
     }
 
     @Test
-    void aRefillStartsOverIfADeletionThatItObeysIsStopped() {
+    void aBackfillThatWaitsForARefillNotifiesOfItsKeys() {
+        assertThat(sweepBesideRefill(task(Action.BACKFILL).setName("index"))).isEqualTo(3);
+    }
+
+    @Test
+    void aDeletionThatWaitsForARefillDeletesItsKeysAsAnyOthers() {
+        Set<ByteString> deleted = new HashSet<>();
+
+        assertThat(sweepBesideRefill(task(Action.DELETE), deleted)).isEqualTo(3);
+        assertThat(deleted)
+                .containsAll(keys("site", 3).stream().map(Recorded::encode).toList());
+        assertThat(values(keys("site", 4))).containsExactly(ABSENT, ABSENT, ABSENT, "new");
+    }
+
+    private long sweepBesideRefill(SweepTask.Builder task) {
+        return sweepBesideRefill(task, new HashSet<>());
+    }
+
+    /** Of four refilled keys, one is written before the sweep gets to it. Returns the sweep's count. */
+    private long sweepBesideRefill(SweepTask.Builder task, Set<ByteString> deleted) {
+        controlNodes = 3;
+        start(3, 1);
+        send(Request.newBuilder()
+                .setAdmin(AdminRequest.newBuilder()
+                        .setDefineObserver(
+                                ObserverDefinition.newBuilder().setName("index").setColumnPrefix(ByteString.EMPTY))));
+        List<String> keys = keys("site", 4);
+        store("old", keys);
+        long backup = timestamp();
+        loseWithoutSurvivor();
+        cluster.watchRows(change -> {
+            if (change instanceof RowChange.Version version && version.value() == null) {
+                deleted.add(version.key());
+            }
+        });
+        Hold<Request> starts = holdStarts();
+        ClusterJob sweep = submit(task);
+        reach(sweep, now -> now.getSweep().getStage() == SweepPlan.Stage.SWEEPING);
+        refill(Range.ALL, backup, keys);
+        store("new", keys.subList(3, 4));
+        starts.release();
+        return end(sweep).getProgress().getKeys();
+    }
+
+    @Test
+    void aRefillKeepsTheKeysOfADeletionThatIsStopped() {
         controlNodes = 3;
         start(3, 1);
         List<String> keys = List.of("site1/", "site2/");
@@ -144,7 +219,9 @@ class LostSweepsFaultsTest extends SweepScript {
         seconds(1);
         load(refill, keys);
 
-        order(JobOrder.newBuilder().setRound(deletion.getRound()).setAbandon(true));
+        order(JobOrder.newBuilder()
+                .setRound(reach(deletion, _ -> true).getRound())
+                .setAbandon(true));
         reach(deletion, now -> now.getState() == ClusterJob.State.ABANDONED);
         seconds(1);
         finishRefill(reach(refill, now -> now.getRestore().getPhase() == RestorePlan.Phase.LOADING), keys);

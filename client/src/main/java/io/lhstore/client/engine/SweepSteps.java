@@ -103,7 +103,7 @@ final class SweepSteps {
                     .setSince(isRewind() ? task.getTo() : 0)
                     .setKeysOnly(!isRewind())
                     .getFilterBuilder()
-                    .setWrittenBefore(plan.getWrittenBefore())
+                    .setWrittenBefore(SweepPlans.bound(plan))
                     .setUndo(isRewind())
                     .setLast(step.lastPosition())
                     .setRowPrefix(task.getRowPrefix())
@@ -138,7 +138,9 @@ final class SweepSteps {
             boolean tallied = step.plan().getTallied() && !task.getDryRun();
             ByteString last = ByteString.EMPTY;
             for (Response.Entry entry : page.getEntriesList()) {
-                if (task.getAction() == SweepTask.Action.BACKFILL) {
+                if (!isRewind() && !SweepPlans.covers(step.plan(), entry.getCommit())) {
+                    continue;
+                } else if (task.getAction() == SweepTask.Action.BACKFILL) {
                     writes.delete(
                             tallied
                                     ? SweepMarks.trigger(task.getName(), entry.getKey(), step.job())

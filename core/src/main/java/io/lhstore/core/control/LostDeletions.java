@@ -1,6 +1,6 @@
 package io.lhstore.core.control;
 
-import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Deletions;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.RecoveryPlans;
 import io.lhstore.protocol.Restorations;
@@ -42,29 +42,9 @@ final class LostDeletions {
         this.jobs = jobs;
     }
 
-    /** For a plan that is about to be recorded. A rebuilt control group lists none: it may have forgotten a rewind. */
+    /** For a plan that is about to be recorded. */
     RecoveryPlan listedIn(RecoveryPlan plan) {
-        if (layout.featureLevel() < SweepPasses.TALLIES_LEVEL) {
-            return plan;
-        }
-        List<SweepPlan> lost = standing()
-                .filter(job -> job.getState() == State.DONE && RecoveryPlans.mayLack(plan, job.getSweep()))
-                .map(job -> SweepPlan.newBuilder()
-                        .setTask(ordered(job))
-                        .setTimestamp(job.getSweep().getTimestamp())
-                        .build())
-                .distinct()
-                .toList();
-        List<SweepTask> undone = plan.getUndoneList().stream()
-                .filter(task ->
-                        lost.stream().noneMatch(deletion -> deletion.getTask().equals(task)))
-                .toList();
-        return plan.toBuilder()
-                .clearDeletions()
-                .addAllDeletions(lost)
-                .clearUndone()
-                .addAllUndone(undone)
-                .build();
+        return Deletions.listedIn(plan, all().toList(), layout.featureLevel());
     }
 
     /** To be called every tick, after the jobs' own review. */
@@ -81,7 +61,14 @@ final class LostDeletions {
                     || known.getRestore().getTimestamp() == 0) {
                 job.getRestoreBuilder().clearDeletions().addAllDeletions(deletions);
             } else if (!deletions.containsAll(job.getRestore().getDeletionsList())) {
-                jobs.startOver(job, "a deletion whose keys it left out has been stopped");
+                jobs.startOver(job, "a deletion whose keys it left out may have been rewound");
+            }
+        }
+        for (ClusterJob job : jobs.all()) {
+            if (job.getRestore().getTimestamp() != 0
+                    && !Restorations.isWhole(job.getRestore())
+                    && layout.featureLevel() >= SweepPasses.TALLIES_LEVEL) {
+                extendSweeps(job.getRestore());
             }
         }
         if (!RecoveryPlans.isRunning(layout.recovery())) {
@@ -89,18 +76,41 @@ final class LostDeletions {
         }
     }
 
-    /** All the keys of a backup were written before those, unless a whole restore has brought others since. */
-    private List<SweepTask> since(long backup) {
-        long restored = all().filter(job ->
+    /** All the keys of a backup were written before this, also if a whole restore has brought others since. */
+    private long writtenBy(long backup) {
+        return all().filter(job ->
                         job.hasRestore() && job.getState() == State.DONE && Restorations.isWhole(job.getRestore()))
                 .mapToLong(job -> job.getRestore().getTimestamp())
                 .reduce(backup, Math::max);
-        return standing()
-                .filter(job -> job.getSweep().getStage() == Stage.STARTING
-                        || job.getSweep().getTimestamp() > restored)
-                .map(LostDeletions::ordered)
+    }
+
+    /** One that still runs deletes the refilled keys itself, so that observers hear of it. */
+    private List<SweepTask> since(long backup) {
+        long written = writtenBy(backup);
+        return Deletions.standing(all().toList())
+                .filter(job ->
+                        job.getState() == State.DONE || job.getSweep().getTask().getAgain())
+                .filter(job -> job.getSweep().getTimestamp() > written)
+                .map(Deletions::ordered)
                 .distinct()
                 .toList();
+    }
+
+    /** A new round, since a node whose table lacks the refill would pass over its keys. */
+    private void extendSweeps(RestorePlan refill) {
+        for (ClusterJob.Builder job : jobs.running()) {
+            SweepPlan sweep = job.getSweep();
+            SweepTask task = sweep.getTask();
+            if (sweep.getStage() == Stage.SWEEPING
+                    && !SweepPlans.covers(sweep, refill.getTimestamp())
+                    && (task.getAction() == Action.BACKFILL
+                            || (task.getAction() == Action.DELETE
+                                    && !task.getAgain()
+                                    && sweep.getTimestamp() > writtenBy(refill.getBackupTimestamp())))) {
+                job.getSweepBuilder().addRefills(refill.getTimestamp());
+                jobs.startOver(job, "a refill brings back keys that are older than it");
+            }
+        }
     }
 
     private void repeat() {
@@ -133,34 +143,6 @@ final class LostDeletions {
         return all().anyMatch(job -> job.getSweep().getTask().getAgain()
                 && job.getSweep().getTimestamp() == deletion.getTimestamp()
                 && (job.getState() == State.RUNNING || job.getSweep().getLease() >= recovery.getTimestamp()));
-    }
-
-    /** The deletions that nobody has stopped, and whose keys no rewind may have brought back. */
-    private Stream<ClusterJob> standing() {
-        List<ClusterJob> rewinds = all().filter(job -> does(job, Action.REWIND)).toList();
-        return all().filter(job -> does(job, Action.DELETE) && job.getSweep().getStage() != Stage.STOPPING)
-                .filter(job -> rewinds.stream().noneMatch(rewind -> mayUndo(rewind, job.getSweep())));
-    }
-
-    private static boolean mayUndo(ClusterJob rewind, SweepPlan deletion) {
-        SweepTask task = rewind.getSweep().getTask();
-        return task.getTo() < SweepPlans.end(deletion)
-                && (rewind.getState() == State.RUNNING || SweepPlans.end(rewind.getSweep()) > deletion.getTimestamp())
-                && overlap(task.getRowPrefix(), deletion.getTask().getRowPrefix())
-                && overlap(task.getColumnPrefix(), deletion.getTask().getColumnPrefix());
-    }
-
-    private static boolean overlap(ByteString prefix, ByteString other) {
-        return prefix.startsWith(other) || other.startsWith(prefix);
-    }
-
-    private static boolean does(ClusterJob job, Action action) {
-        return job.getSweep().getTask().getAction() == action
-                && !job.getSweep().getTask().getDryRun();
-    }
-
-    private static SweepTask ordered(ClusterJob job) {
-        return job.getSweep().getTask().toBuilder().clearAgain().build();
     }
 
     private Stream<ClusterJob> all() {

@@ -2,6 +2,7 @@ package io.lhstore.core.replica;
 
 import com.google.protobuf.MessageLite;
 import io.lhstore.core.runtime.Basics;
+import io.lhstore.protocol.Deletions;
 import io.lhstore.protocol.Generations;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
@@ -162,7 +163,10 @@ public final class Rebuilder {
     private Table table() {
         Table.Builder table = context.layout.since(0).toBuilder()
                 .setVersion(first)
-                .setRecovery(RecoveryPlans.succeed(context.layout, plan));
+                .setRecovery(Deletions.listedIn(
+                        RecoveryPlans.succeed(context.layout, plan),
+                        context.layout.jobs(),
+                        context.layout.featureLevel()));
         ForgottenOrders.allowFor(table, context.clock.wall());
         if (context.layout.featureLevel() >= OBSERVERS_LEVEL) {
             // A replica that the plan knows nothing of may have logged later definitions.
