@@ -8,6 +8,6 @@
 
 **Fix.** A node needs only the version of the newest table that there is.
 
-**Test.** Seed 252 of `SeedsTest`, as it ran then. Any change gives it a new course, and no scripted test has been written.
+**Test.** `LossesTest.norAVersionThatOnlyALaterPageOfTheTableHas`, which fails without the fix.
 
 **Cost.** None.

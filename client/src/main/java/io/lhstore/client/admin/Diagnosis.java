@@ -204,7 +204,8 @@ final class Diagnosis {
                     "taking only deletions, since too few replicas have room. Free some space or add nodes.",
                     group);
         } else if (behind.stream().anyMatch(id -> !hasBadDisk(id))) {
-            note(weaknesses, "catching up on " + nodes(behind) + ". This needs no action.", group);
+            // A replica that its leader can't reach looks just the same.
+            note(weaknesses, "catching up on " + nodes(behind) + ". If this lasts, check its links to the other replicas.", group);
         } else if (tooFew) {
             note(weaknesses, "too few replicas. Add a node if this lasts.", group);
         }

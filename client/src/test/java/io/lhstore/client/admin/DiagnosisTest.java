@@ -165,6 +165,12 @@ class DiagnosisTest {
     }
 
     @Test
+    void itMayAlsoBeCutOffFromItsLeader() {
+        nodes.get(3).addReplicas(NodeInfo.Replica.newBuilder().setProven(true).addAiling(5));
+        assertThat(status().problems().get(0)).contains("check its links").doesNotContain("no action");
+    }
+
+    @Test
     void aChildThatTheTableDoesNotListYetCounts() {
         NodeInfo.Replica.Builder child = NodeInfo.Replica.newBuilder()
                 .setGroup(1)

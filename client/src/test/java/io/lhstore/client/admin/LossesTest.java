@@ -108,6 +108,14 @@ class LossesTest {
     }
 
     /** Nodes 1 to 3 are lost, and held every bucket. */
+    @Test
+    void norAVersionThatOnlyALaterPageOfTheTableHas() {
+        Table.Builder table = table();
+        place(table, 0, 0).setReplicas(2, 5).setVersion(2);
+        assertThat(losses(table, blank(4), blank(5).addEmptied(0)).obstacle().orElse(""))
+                .doesNotContain("has yet to get the newest table");
+    }
+
     private static Table.Builder table() {
         Table.Builder table = Table.newBuilder().setVersion(1).setBuckets(1).setFeatureLevel(4);
         table.getParametersBuilder().setCluster(7).setReplicas(3);
