@@ -205,7 +205,10 @@ final class Diagnosis {
                     group);
         } else if (behind.stream().anyMatch(id -> !hasBadDisk(id))) {
             // A replica that its leader can't reach looks just the same.
-            note(weaknesses, "catching up on " + nodes(behind) + ". If this lasts, check its links to the other replicas.", group);
+            note(
+                    weaknesses,
+                    "catching up on " + nodes(behind) + ". If this lasts, check its links to the other replicas.",
+                    group);
         } else if (tooFew) {
             note(weaknesses, "too few replicas. Add a node if this lasts.", group);
         }
