@@ -88,3 +88,35 @@ Another model, which had written none of the code, read these against 90e707d2.
 
 Both of the second reader's findings were acted on. `HeadroomTest` now demands what it proposed: a mean below 0.9 from 8 to 14 s, and again over the next 10 s.
 `FindingsTest` has its two expected failures back, for the list below feature level 4.
+
+## The last fixes of 0.4.0
+
+A model that had written none of them read the changes since 5723ccc1, and two older ones. Three tests that it added bring back demands that had been dropped.
+
+| test | change | verdict |
+|---|---|---|
+| `HeadroomTest`, a saturated machine | The mean from 8 to 14 s, and over the next 10 s. | **Weaker** than the window from 10 to 12 s, and stricter in that relief must last. The old form still fails, at 0.909, and is back as a known issue. Another course of the run may make it pass. |
+| `SweepFaultsTest` since 0.3.0 | Its helpers moved to `SweepScript`. | As strict: no case or check was removed. |
+| `FullDiskTest.flushesGoOnWhereACompactionWouldNotFit` | Less room and smaller tables, so that no compaction may begin. | Stricter for its state, which the old one missed. **Narrower**: no compaction ran beside the flushes. The old workload is back as `flushesGoOnBesideCompactionsThatHaveLittleRoom`, and passes. It does not demand a pending compaction, since they shrink until they fit. |
+| `DiskLoss`, `Advice` | The operator now trusts disks beside an emptied one, where `status` says so. | **Weaker**: such runs had to heal unaided. It is the cost of [a fix](bugs/former-voters-revive-group.md), and `threeNodesServeAfterAPowerLossThatEmptiesOneDisk` now keeps the old demand as a known issue. See below. |
+| `Nemesis` of `chaos` | Below five nodes, it gives that trust too, and waits for the refill. | **Weaker** in the same way. The next round's faults also no longer meet that refill. Unchanged from five nodes on. |
+| `Disaster`, `DiskLoss` after a destruction | They trust only the disks that `status` names, and not all. | Stricter. |
+| `Worker.judge` | Without faults, a client may time out if every node that it could know of is gone. | Looser, and justified: no client could do better. One such node that is left, or any frame since a new one was added, ends the excuse. |
+| The simulator's `Nemesis`, `MemoryRows` | A full disk also skips long checkpoints. | Stricter. |
+| `DiskIssuesTest`, `ReserveTest`, `LinkFaultsTest` | Cases lost their marks, and two moved unchanged. | As strict, or stricter. |
+| `ErasureTest` | Two cases lost their marks. What remains of each bug is expected to fail. | Stricter. |
+| `HotRowsTest`, dead holders | A turn ends within 1.2 s, and not 11.5 or 4.5 s. | Stricter. The old lower bound protected a slow holder, and the cases of renewal now do. |
+| `ShelfFaultsTest`, a snapshot during a drop | It wanted all or none of the backlog, and now wants a refusal. | As strict in the engine, and snapshots before and after must not be refused. No test sees the public `pending` pass the refusal on. |
+| `ShelfFaultsTest`, an abandoned restore | It lost its mark, and loads a row too. | Stricter. |
+| `FindingsTest` | Deleted with the code that cut a list. | `LongRecoveryListTest` demands more at feature level 3: a whole list. One over 4 MiB now waits for the upgrade, and says so. The old bound of 2 MiB is gone. |
+| `LostSweepsFaultsTest`, a stopped deletion | It stops the deletion by its newest round. | As strict: the same keys must stay. |
+| `TightDiskTest`, `DeletedMeansGoneTest`, `SpoiledFilesTest`, `RowsModelTest`, `LongCheckpointTest`, `FakeS3`, `Scale`, `Script` | They gained cases or options. | The old cases are unchanged. |
+| Four plants | They follow the code. | They plant the same bugs. They were read, and not run. |
+| Six scripts of known issues | Deleted for tests in the simulator and of the rows. | Those demand as much of each cause, but are **narrower**: no test runs these loads on real processes. Each script was run once more on 4fd461b7, and passed. |
+
+The scripts were `checkpoint-wedges-full-disk`, `slow-copy-stops-clean-up`, `large-values-time-out` (305 commits, no failure), `dead-worker-keeps-long-turn` (1.1 s),
+`slow-function-on-many-hot-keys` and `slow-functions-starve-the-oldest` (two runs at most).
+
+The reader tried a stricter operator, who gives no trust for one bad disk while the table lists five replicas of the control group. On 4fd461b7, seeds 412 and 14029 then hung, and no other of the first 1,000.
+In both, drains had been ordered, and `status` gave the advice that it has only for fewer than five voters. So the table is no measure of that, and the change was not kept. It does show that a cluster of five or more nodes
+can need `node trust` for one bad disk. Why the group had fewer voters was not traced.

@@ -5,6 +5,7 @@ import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Impairment;
@@ -142,5 +143,16 @@ class HeadroomTest extends Script {
         assertThat(busy(6).getFirst()).isLessThan(0.9);
         assertThat(busy(10).getFirst()).isLessThan(0.9);
         stopped = true;
+    }
+
+    /** It misses by little, so a change in the run's course can make it pass with nothing fixed. */
+    @KnownIssue("its busy share after 10 s")
+    void aSaturatedMachineIsRelievedWithinTenSeconds() {
+        startWithOneAt(0.28);
+        busy(10);
+        double share = busy(2).getFirst();
+        stopped = true;
+
+        assertThat(share).as("its busy share after 10 s").isLessThan(0.9);
     }
 }

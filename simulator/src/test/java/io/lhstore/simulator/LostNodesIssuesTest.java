@@ -44,6 +44,24 @@ class LostNodesIssuesTest extends Script {
         assertThat(served).as("a majority serves").isTrue();
     }
 
+    /** The simulator's operator and that of chaos give this trust, so their runs don't show the wait. */
+    @KnownIssue("they serve with no operator")
+    void threeNodesServeAfterAPowerLossThatEmptiesOneDisk() {
+        start(3, 1);
+        put(KEY, "value");
+        seconds(2);
+        cluster.hosts().forEach(Host::crash);
+        cluster.hosts().getFirst().replaceDisk(Disk.empty());
+        cluster.hosts().forEach(Host::start);
+        seconds(60);
+        CompletableFuture<String> read = read(someone, KEY);
+        boolean served = world.runUntil(read::isDone, 20 * SECOND);
+        Advice.trust(cluster, cluster.running());
+
+        assertThat(await(read)).isEqualTo("value");
+        assertThat(served).as("they serve with no operator").isTrue();
+    }
+
     @KnownIssue("the value that is read")
     void twoOldDisksOfThreeLoseNoCommitUnnoticed() {
         controlNodes = 3;

@@ -45,6 +45,7 @@ class FullDiskTest {
     private static final int LESS_THAN_A_STAGE = 1 << 20;
 
     private final TestFolder folder = new TestFolder();
+    private final Random random = new Random(1);
     private Path path;
     private Path filler;
     private DataFolder open;
@@ -135,26 +136,45 @@ class FullDiskTest {
         fillDisk();
         FaultyDisk.truncate(filler, Files.size(filler) - LESS_THAN_A_STAGE);
         open = folder.reopen(path);
-        Random random = new Random(1);
-        Runnable writeATable = () -> {
-            for (int i = 0; i < 100; i++) {
-                byte[] noise = new byte[600];
-                random.nextBytes(noise);
-                ByteString key = key("row" + random.nextLong(), "");
-                open.rows().write(0, List.of(new Version(key, 9, 10, ByteString.copyFrom(noise))));
-            }
-            open.rows().flush();
-        };
+        writeElevenTables(100);
+        assertThat(open.metrics().get("rows_level0_tables")).isEqualTo(11);
+        assertThat(open.metrics().get("rows_compaction_pending_bytes"))
+                .isGreaterThan(Files.getFileStore(path).getUsableSpace());
+        makeRoomAndAwaitCompactions();
+    }
+
+    /** Here compactions may begin, and must leave the flushes their room. */
+    @Test
+    void flushesGoOnBesideCompactionsThatHaveLittleRoom() throws Exception {
+        writeATable(20_000);
+        Thread.sleep(2000);
+        fillDisk();
+        FaultyDisk.truncate(filler, Files.size(filler) - (16 << 20));
+        writeElevenTables(1500);
+        makeRoomAndAwaitCompactions();
+    }
+
+    private void writeElevenTables(int rows) throws Exception {
         CompletableFuture.runAsync(() -> {
                     for (int round = 0; round < 11; round++) {
-                        writeATable.run();
+                        writeATable(rows);
                         LockSupport.parkNanos(SECONDS.toNanos(1) / 2);
                     }
                 })
                 .get(30, SECONDS);
-        assertThat(open.metrics().get("rows_level0_tables")).isEqualTo(11);
-        assertThat(open.metrics().get("rows_compaction_pending_bytes"))
-                .isGreaterThan(Files.getFileStore(path).getUsableSpace());
+    }
+
+    private void writeATable(int rows) {
+        for (int i = 0; i < rows; i++) {
+            byte[] noise = new byte[600];
+            random.nextBytes(noise);
+            ByteString key = key("row" + random.nextLong(), "");
+            open.rows().write(0, List.of(new Version(key, 9, 10, ByteString.copyFrom(noise))));
+        }
+        open.rows().flush();
+    }
+
+    private void makeRoomAndAwaitCompactions() throws Exception {
         Files.delete(filler);
         while (open.metrics().get("rows_compaction_pending_bytes") > 0) {
             Thread.sleep(100);
