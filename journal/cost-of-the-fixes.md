@@ -27,3 +27,13 @@ The same again at e7eace0, with the fixes for hangs. The host was crowded during
 | p50 at 500 a second, in ms | 3.22; 3.20; 9.41 | 3.76; 4.22; 4.86 | 1.31 |
 
 The best run of 0.3.0 is 17% above the best with the fixes. The platform threads of observers' runs, and the Python client, were not timed.
+
+And at c4bffe64, on a quiet host. Here the ranges of the first and last rows do not overlap.
+
+| | 0.3.0 | with the fixes | medians |
+|---|---|---|---|
+| commits a second, 256 at once | 24,906; 25,057; 23,889 | 22,042; 22,266; 22,307 | 0.89 |
+| p99 there, in ms | 20.5; 18.6; 20.0 | 21.2; 21.1; 20.5 | 1.06 |
+| p50 at 500 a second, in ms | 3.31; 3.25; 3.04 | 4.16; 4.10; 3.78 | 1.26 |
+
+Renewed turns, the room for large values and erasure's pruning were not timed.
