@@ -22,14 +22,17 @@ public class SlowUplink {
                             tx.commit();
                             ends.merge("ok", 1, Integer::sum);
                         } catch (StoreException e) {
-                            String text = e.getClass().getSimpleName() + ": " + e.getMessage().replaceAll("[0-9]+", "N");
+                            String text = e.getClass().getSimpleName() + ": "
+                                    + e.getMessage().replaceAll("[0-9]+", "N");
                             ends.merge(text.substring(0, Math.min(60, text.length())), 1, Integer::sum);
                         }
                         places.release();
                     });
                 }
             }
-            System.out.printf("%s in %.1f s, %d resends%n", ends, (System.nanoTime() - began) / 1e9, store.statistics().retries());
+            System.out.printf(
+                    "%s in %.1f s, %d resends%n",
+                    ends, (System.nanoTime() - began) / 1e9, store.statistics().retries());
             System.exit(ends.keySet().equals(Set.of("ok")) ? 0 : 1);
         }
     }

@@ -7,11 +7,18 @@ public class IdleTimeout {
     public static void main(String[] args) throws Exception {
         Store store = Store.connect(System.getenv("LHSTORE_CLUSTER"));
         store.observers().define("o", "in");
-        store.transact(tx -> { tx.put(Key.of("r", "in"), new byte[1]); return 0; });
+        store.transact(tx -> {
+            tx.put(Key.of("r", "in"), new byte[1]);
+            return 0;
+        });
         System.out.println("ready");
         while (!Files.exists(Path.of(args[0], "go"))) Thread.sleep(100);
         long began = System.nanoTime();
-        try { store.observers().awaitIdle(Duration.ofSeconds(2)); } catch (UnavailableException e) { System.out.println(e.getMessage()); }
+        try {
+            store.observers().awaitIdle(Duration.ofSeconds(2));
+        } catch (UnavailableException e) {
+            System.out.println(e.getMessage());
+        }
         System.out.println("result millis=" + (System.nanoTime() - began) / 1_000_000);
         Thread.sleep(1 << 30);
     }

@@ -113,11 +113,11 @@ class Cluster:
                 raise RecoveredError("the cluster has been recovered since this snapshot was taken")
             left = (deadline - now) * _COORDINATOR_SHARE
             # A coordinator that runs out of time rolls a commit back. So it gets all of it, and a copy goes to another.
-            allowed, until = (left, min(deadline, now + patience)) if doubt else (min(left, patience), deadline)
+            allowed = left if doubt else min(left, patience)
             if request.HasField("coordinate"):
                 request.coordinate.timeout_millis = min(int(allowed * 1000) + 1, _LONGEST_MILLIS)
             connection = self._connection()
-            response = await connection.ask(request, self.generation, until, patience)
+            response = await connection.ask(request, self.generation, deadline, patience, impatient=doubt is not None)
             if response is not None and response.code in _FINAL:
                 return response
             if doubt and (connection.may_have_sent if response is None else response.code == UNDECIDED):

@@ -17,6 +17,7 @@ from google.protobuf.message import DecodeError
 from lhstore._errors import LimitError
 from lhstore._names import Names
 from lhstore._schema import OK, UNSUPPORTED, Frame, Message, Request
+from lhstore._uplink import Uplink
 
 TICK_SECONDS = 0.1
 
@@ -27,6 +28,8 @@ _FRAME_TARGET_BYTES = 1 << 20
 _COORDINATOR_LEVEL = 3
 _PING_TICKS = 3
 _IDLE_TICKS = 50
+#: Of a request's time. The rest is for another node, in case only the way to this one is slow.
+_SENDING_SHARE = 0.75
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -52,8 +55,24 @@ def load_tls(folder: Path) -> ssl.SSLContext:
 @dataclass(slots=True)
 class _Pending:
     answer: asyncio.Future[Message | None]
-    until: float
+    asked_at: float
+    deadline: float
     patience: float
+    #: A ping's answer does not renew its patience.
+    impatient: bool
+    #: What had still to arrive when it was asked, up to its own last byte, as the uplink counts.
+    way: range
+    #: When it was last seen to advance on that way, and how many ticks ago.
+    moved_at: float
+    still: float = math.inf
+
+    def is_overdue(self, now: float, arrived: int) -> bool:
+        if now >= self.deadline or (self.impatient and now >= self.moved_at + self.patience):
+            return True
+        if arrived >= self.way.stop or now < self.asked_at + self.patience:
+            return False
+        time_used = (now - self.asked_at) / (self.deadline - self.asked_at)
+        return time_used >= max(_SENDING_SHARE, (arrived - self.way.start) / len(self.way))
 
 
 class Connection(asyncio.Protocol):
@@ -84,7 +103,7 @@ class Connection(asyncio.Protocol):
         self._outgoing: list[bytes] = []
         self._incoming = bytearray()
         self._greeted = False
-        self._unsent_bytes = 0
+        self._uplink = Uplink()
         self._certified_until = math.inf
         # In ticks, so that an event loop that its program has blocked does not blame the node.
         self._silence = 0
@@ -111,12 +130,19 @@ class Connection(asyncio.Protocol):
         """Of a connection that is still opening, that it may yet."""
         return self._transport is not None or not self.closed
 
-    def ask(self, request: Message, generation: int, until: float, patience: float) -> asyncio.Future[Message | None]:
-        """Gives None if the connection closes, the time `until` comes, or the node is silent for `patience` seconds."""
+    def ask(
+        self, request: Message, generation: int, deadline: float, patience: float, impatient: bool
+    ) -> asyncio.Future[Message | None]:
+        """Gives None if the connection closes, the deadline comes, or the node is silent for `patience` seconds.
+
+        If `impatient`, also when this request has had no answer for that long. Neither time runs while the request is
+        on its way and the link carries data, unless that is too slow for the deadline.
+        """
         request.id = self._last_id = self._last_id + 1
         self.post(request, generation)
         answer = self._loop.create_future()
-        self._pending[self._last_id] = _Pending(answer, until, patience)
+        now, way = self._loop.time(), range(self._uplink.arrived, self._uplink.queued)
+        self._pending[self._last_id] = _Pending(answer, now, deadline, patience, impatient, way, moved_at=now)
         return answer
 
     def post(self, request: Message, generation: int) -> None:
@@ -127,6 +153,7 @@ class Connection(asyncio.Protocol):
         if not self._outgoing:
             self._loop.call_soon(self._flush)
         self._outgoing.append(part)
+        self._uplink.queued += len(part)
 
     def _flush(self) -> None:
         if self._transport is None or self.closed:
@@ -149,21 +176,29 @@ class Connection(asyncio.Protocol):
     def tick(self, generation: int, wanted: bool) -> None:
         if time.time() > self._certified_until:
             self.close("its certificate has expired")
-        unsent = self._transport.get_write_buffer_size() if self._transport else 0
-        self._silence = self._silence + 1 if self._pending and unsent >= self._unsent_bytes else 0
-        self._unsent_bytes = unsent
+        self._silence = self._silence + 1 if self._pending else 0
         if self._silence == _PING_TICKS:
             self.post(Request(id=2**63), generation)
         now = self._loop.time()
-        silence = self._silence * TICK_SECONDS
-        if self._pending and all(silence >= pending.patience for pending in self._pending.values()):
+        self._note_progress(now)
+        unheard = {i for i, p in self._pending.items() if min(self._silence, p.still) * TICK_SECONDS >= p.patience}
+        if unheard and len(unheard) == len(self._pending):
             self.close("no answer")
-        for request_id in [i for i, p in self._pending.items() if now >= p.until or silence >= p.patience]:
+        arrived = self._uplink.arrived
+        for request_id in [i for i, p in self._pending.items() if i in unheard or p.is_overdue(now, arrived)]:
             self._answer(request_id, None)
         self._idleness = 0 if wanted or self._pending else self._idleness + 1
         # One that is still opening would else send its requests long after they were given up.
         if self._idleness >= (_IDLE_TICKS if self._transport else 1):
             self.close("no answer")
+
+    def _note_progress(self, now: float) -> None:
+        """Progress excuses no request that has arrived: a paused node's kernel goes on taking what follows it."""
+        moved = self._transport is not None and not self.closed and self._uplink.advance(self._transport)
+        for pending in self._pending.values():
+            pending.still += 1
+            if moved and self._uplink.arrived < pending.way.stop:
+                pending.moved_at, pending.still = now, 0
 
     def _answer(self, request_id: int, response: Message | None) -> None:
         pending = self._pending.pop(request_id, None)
