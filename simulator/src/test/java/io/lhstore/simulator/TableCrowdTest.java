@@ -3,6 +3,8 @@ package io.lhstore.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Member.Role;
 import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.PeerMessage;
@@ -65,6 +67,30 @@ class TableCrowdTest extends Script {
         seconds(3);
         assertThat(joiners).allMatch(host -> host.inspect().getTableVersion() > 0);
         assertFewPagesAtOnce();
+    }
+
+    /** Reports keep their phase, so a node that came last in a tick would do so every time. */
+    @Test
+    void aPageThatHasLeftMakesRoomWithinTheTick() {
+        Host control = leader(Groups.CONTROL);
+        Hold<PeerMessage> reports =
+                hold(PeerMessage.class, PeerMessage::hasReport).to(control.port());
+        until("most have reported", () -> reports.caught.size() >= NODES - 10);
+        reports.stopCatching();
+        Hold<PeerMessage> pages = hold(
+                PeerMessage.class, message -> message.getDirective().getTable().getSerializedSize() >= BATCH_BYTES);
+
+        for (Hold.Caught<PeerMessage> report : reports.caught) {
+            Frame.Builder behind = report.frame().toBuilder();
+            behind.getPeerBuilder(0).getReportBuilder().clearTableVersion();
+            cluster.wires.inject(report.from(), report.to(), behind.build());
+            world.run(World.MILLI);
+        }
+        world.run(10 * World.MILLI);
+        pages.stopCatching();
+
+        assertThat(pages.caught.stream().map(Hold.Caught::to))
+                .containsAll(reports.caught.stream().map(Hold.Caught::from).toList());
     }
 
     private void count(String turn, PeerMessage message) {

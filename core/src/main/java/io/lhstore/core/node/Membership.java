@@ -108,7 +108,6 @@ final class Membership {
     }
 
     void tick() {
-        tables.tick();
         if (!asking.isDue()) {
             return;
         }

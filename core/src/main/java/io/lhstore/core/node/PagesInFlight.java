@@ -30,7 +30,9 @@ final class PagesInFlight {
         largeBytes = Math.max(1024, context.settings.get(Setting.BATCH_BYTES) / 64);
     }
 
+    /** Looks afresh each time. Reports keep their phase, so room that came once a tick would always go to the same. */
     boolean hasRoomFor(String address) {
+        forgetSent();
         return bytes < mostBytes && !byAddress.containsKey(address);
     }
 
@@ -47,7 +49,7 @@ final class PagesInFlight {
         return true;
     }
 
-    void tick() {
+    private void forgetSent() {
         byAddress.entrySet().removeIf(entry -> {
             Page page = entry.getValue();
             boolean over = context.outbox.queuedFor(entry.getKey()) < page.bytes

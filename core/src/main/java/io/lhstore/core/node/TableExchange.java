@@ -21,10 +21,6 @@ final class TableExchange {
         pagePlacements = TablePages.placementsIn(context.settings.getInt(Setting.BATCH_BYTES));
     }
 
-    void tick() {
-        inFlight.tick();
-    }
-
     /** For a node that will ask again. Null while too much is on its way, and then no page is made for it alone. */
     @Nullable
     Table offer(String address, Layout source, long since, int page) {
