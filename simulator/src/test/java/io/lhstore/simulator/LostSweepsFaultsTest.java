@@ -3,6 +3,12 @@ package io.lhstore.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.lhstore.client.admin.Recovery;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.protocol.wire.Table;
+import io.lhstore.simulator.world.World;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Keys;
@@ -34,6 +40,7 @@ import org.junit.jupiter.api.Test;
 @NullMarked
 class LostSweepsFaultsTest extends SweepScript {
     private static final List<String> KEYS = keys("site", 40);
+    private static final long RECORDING = 1500 * World.MILLI;
 
     @Test
     void aSurvivorNeverShowsTheKeysOfADeletionThatItMissed() {
@@ -81,6 +88,53 @@ class LostSweepsFaultsTest extends SweepScript {
 
         seconds(10);
         assertThat(values(KEYS)).containsOnly("old");
+    }
+
+    @Test
+    void aDeletionThatEndsWhileTheRecoveryIsRecordedIsNotForgotten() {
+        controlNodes = 3;
+        start(9, 2);
+        store("old", KEYS);
+        List<Host> doomed = List.of(leader(0), followers(0).getLast());
+        List<Integer> ids = doomed.stream().map(this::id).toList();
+        Host survivor = followers(0).getFirst();
+        seconds(2);
+        survivor.crash();
+        Hold<Request> slow = holdStarts().from(leader(1).port());
+        ClusterJob deletion = submit(task(Action.DELETE));
+        List<String> first = KEYS.stream().filter(key -> bucketOf(key) == 0).toList();
+        eventually("one bucket is done", () -> values(first).stream().allMatch(ABSENT::equals));
+        seconds(2);
+        doomed.forEach(Host::destroy);
+        survivor.start();
+        Rescuer rescuer = new Rescuer(cluster);
+        Recovery.Plan plan = rescuer.recovery.plan(ids).orElseThrow();
+        Hold<RaftMessage> recording = hold(RaftMessage.class, LostSweepsFaultsTest::recordsRecovery);
+        cluster.wires.tap((_, _, frame) -> {
+            if (recording.hasCaught() && slow.hasCaught()) {
+                slow.release();
+                world.after(RECORDING, recording::release);
+            }
+            return frame;
+        });
+
+        rescuer.begin(plan);
+        rescuer.await(plan);
+
+        assertThat(slow.caught).isEmpty();
+        end(deletion);
+        assertThat(values(KEYS)).containsOnly(ABSENT);
+    }
+
+    private static boolean recordsRecovery(RaftMessage message) {
+        try {
+            return message.getGroup() == Groups.CONTROL
+                    && message.getEntriesCount() > 0
+                    && Table.parseFrom(message.getEntriesList().getLast().getCommand())
+                            .hasRecovery();
+        } catch (InvalidProtocolBufferException e) {
+            throw new AssertionError(e);
+        }
     }
 
     @Test

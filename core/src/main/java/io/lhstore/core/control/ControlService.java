@@ -35,6 +35,9 @@ public final class ControlService implements Service {
     private final OrderDesk desk;
     private boolean changing;
 
+    /** No job may end meanwhile: the recovery would neither list it as done, nor have it start over. */
+    private boolean recordingRecovery;
+
     ControlService(Layout layout, Archives archives, Tenure tenure) {
         this.layout = layout;
         this.tenure = tenure;
@@ -100,7 +103,9 @@ public final class ControlService implements Service {
     public void tick() {
         oldRestore.tick(context.now());
         controller.holds.expire(controller.clock.steadyMillis(), context.clock.wall());
-        controller.jobs.review(tenure.context().questions::add);
+        if (!recordingRecovery) {
+            controller.jobs.review(tenure.context().questions::add);
+        }
         lostDeletions.review();
         if (changing) {
             return;
@@ -113,6 +118,7 @@ public final class ControlService implements Service {
         changing = true;
         tenure.propose(change.toByteString(), () -> {
             changing = false;
+            recordingRecovery = false;
             desk.settle();
         });
     }
@@ -128,9 +134,9 @@ public final class ControlService implements Service {
             change = toAmend(change).setRestoreMark(oldRestore.mark()).build();
         }
         if (plan != null) {
-            boolean isNew = RecoveryPlans.id(plan) != RecoveryPlans.id(layout.recovery());
+            recordingRecovery = RecoveryPlans.id(plan) != RecoveryPlans.id(layout.recovery());
             change = toAmend(change)
-                    .setRecovery(isNew ? lostDeletions.listedIn(plan) : plan)
+                    .setRecovery(recordingRecovery ? lostDeletions.listedIn(plan) : plan)
                     .build();
         }
         Listing.Builder listing = plan == null ? recovery.nextListing() : null;
