@@ -24,6 +24,9 @@ import io.lhstore.protocol.Timestamps;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Executor;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -197,6 +200,25 @@ class StoreTest {
         counter.fold();
         assertThat(counter.get()).isEqualTo(3995);
         assertThat(store.<Long>transact(tx -> tx.list("counter", "").count())).isEqualTo(1);
+    }
+
+    /** That 50,000 additions start fewer than two folds by chance is less likely than one in 10^20. */
+    @Test
+    void aCounterTriesAgainToFoldAfterItsExecutorHasRefused() {
+        AtomicInteger offered = new AtomicInteger();
+        Executor full = _ -> {
+            offered.incrementAndGet();
+            throw new RejectedExecutionException();
+        };
+        try (Store bounded = cluster.builder().executor(full).connect();
+                Transaction tx = bounded.begin()) {
+            Counter counter = new Counter(bounded, "refused");
+            for (int i = 0; i < 50_000 && offered.get() < 2; i++) {
+                counter.add(tx, 1);
+            }
+        }
+
+        assertThat(offered).hasValue(2);
     }
 
     @ParameterizedTest

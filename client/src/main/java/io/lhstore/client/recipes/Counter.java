@@ -9,6 +9,7 @@ import io.lhstore.protocol.Keys;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -51,8 +52,16 @@ public final class Counter {
                 .putLong(ADDITIONS.incrementAndGet());
         transaction.put(Key.of(row, column.array()), bytes(delta));
         if (ThreadLocalRandom.current().nextInt(ADDITIONS_PER_FOLD) == 0 && folding.compareAndSet(false, true)) {
-            // A fold that fails changes nothing, and the next one does its work.
+            foldInBackground();
+        }
+    }
+
+    /** A fold that fails or can't start changes nothing, and the next one does its work. */
+    private void foldInBackground() {
+        try {
             var unused = store.transactAsync(this::fold).whenComplete((folded, failure) -> folding.set(false));
+        } catch (RejectedExecutionException full) {
+            folding.set(false);
         }
     }
 
