@@ -98,6 +98,25 @@ class ObserversTest {
     }
 
     @Test
+    void soDoesOneBeforeTheRunsFirstRead() {
+        observers.define("count", "body");
+        Key key = Key.of("early", "body");
+        write(tx -> tx.put(key, VALUE));
+        AtomicBoolean changed = new AtomicBoolean();
+
+        try (var worker = observers.run("count", 4, (tx, notified) -> {
+            if (!changed.getAndSet(true)) {
+                write(other -> other.put(key, VALUE));
+            }
+            countRun(tx, notified);
+        })) {
+            observers.awaitIdle(PATIENCE);
+        }
+
+        assertThat(runs(key)).isEqualTo(2);
+    }
+
+    @Test
     void aDeadWritersLockStillNotifies() {
         observers.define("count", "body");
         Transaction dying = store.begin();

@@ -159,6 +159,8 @@ final class ObserverWorker implements Observers.Worker {
                                 Backlogs.noticesIn(page).forEach(spilled -> tx.trigger(observer, subject(spilled))));
                 tx.delete(own);
             } else {
+                // The commit clears what came before the start, which must not wait for the function's first read.
+                tx.timestamp();
                 tx.delete(own);
                 function.accept(tx, subject(notice));
             }
