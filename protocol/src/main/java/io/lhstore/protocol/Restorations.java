@@ -34,11 +34,15 @@ public final class Restorations {
     /** The timestamp of the last whole restore, below which no bucket answers, or 0. */
     public static long horizon(List<? extends ClusterJobOrBuilder> jobs) {
         return jobs.stream()
-                .map(ClusterJobOrBuilder::getRestore)
-                .filter(plan -> plan.getPhase() == RestorePlan.Phase.OPENING && isWhole(plan))
-                .mapToLong(RestorePlan::getTimestamp)
+                .filter(Restorations::hasOpenedWhole)
+                .mapToLong(job -> job.getRestore().getTimestamp())
                 .max()
                 .orElse(0);
+    }
+
+    /** Whether it is a whole restore whose keys are served. So are those of one that then fails for a lost bucket. */
+    public static boolean hasOpenedWhole(ClusterJobOrBuilder job) {
+        return job.getRestore().getPhase() == RestorePlan.Phase.OPENING && isWhole(job.getRestore());
     }
 
     public static List<Range> ranges(RestorePlanOrBuilder plan) {

@@ -190,6 +190,29 @@ class LostSweepsFaultsTest extends SweepScript {
         assertThat(values(all.subList(2, 4))).containsOnly(ABSENT);
     }
 
+    @Test
+    void aDeletionThatMadeRoomForARestoreTakesNothingFromItsRefill() {
+        controlNodes = 3;
+        start(3, 1);
+        store("old", KEYS);
+        long backup = timestamp();
+        end(submit(task(Action.DELETE)));
+        ClusterJob restore = submit(ClusterJob.newBuilder()
+                .setAttended(true)
+                .setRestore(RestorePlan.newBuilder().setUrl("backup").setBackupTimestamp(backup)));
+        reach(restore, now -> now.getRestore().getPhase() == RestorePlan.Phase.LOADING);
+        load(restore, KEYS);
+        List.of(leader(0), followers(0).getFirst(), followers(0).getLast()).forEach(Script::restartEmpty);
+        order(JobOrder.newBuilder().setRound(restore.getRound()).setFinish(JobProgress.getDefaultInstance()));
+        seconds(5);
+        new Rescuer(cluster).recover();
+        reach(restore, now -> now.getState() == State.FAILED);
+
+        refill(Range.ALL, backup, KEYS);
+
+        assertThat(values(KEYS)).containsOnly("old");
+    }
+
     @KnownIssue("the deleted keys")
     void aRefillLeavesOutWhatWasBeingDeletedDuringItsBackup() {
         controlNodes = 3;
@@ -343,10 +366,6 @@ class LostSweepsFaultsTest extends SweepScript {
         Hold<Request> starts = holdStarts();
         new Rescuer(cluster).recover(ids);
         return starts;
-    }
-
-    private Hold<Request> holdStarts() {
-        return hold(Request.class, request -> request.getTimestamps().getCount() > 100);
     }
 
     private void loseWithoutSurvivor() {

@@ -35,6 +35,10 @@ abstract class SweepScript extends Script {
         return IntStream.range(0, count).mapToObj(i -> prefix + i + "/").toList();
     }
 
+    Hold<Request> holdStarts() {
+        return hold(Request.class, request -> request.getTimestamps().getCount() > 100);
+    }
+
     int bucketOf(String key) {
         return cluster.layout.owner(Keys.hash(Recorded.encode(key)));
     }

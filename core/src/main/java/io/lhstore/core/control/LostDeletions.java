@@ -78,10 +78,7 @@ final class LostDeletions {
 
     /** All the keys of a backup were written before this, also if a whole restore has brought others since. */
     private long writtenBy(long backup) {
-        return all().filter(job ->
-                        job.hasRestore() && job.getState() == State.DONE && Restorations.isWhole(job.getRestore()))
-                .mapToLong(job -> job.getRestore().getTimestamp())
-                .reduce(backup, Math::max);
+        return Math.max(backup, Restorations.horizon(all().toList()));
     }
 
     /** One that still runs deletes the refilled keys itself, so that observers hear of it. */

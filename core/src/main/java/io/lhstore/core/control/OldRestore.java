@@ -4,7 +4,7 @@ import io.lhstore.core.runtime.PeerContext.Question;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.ReservedRows;
-import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.Restorations;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Table.RestoreMark;
@@ -40,7 +40,8 @@ final class OldRestore {
                 || layout.featureLevel() < ReservedRows.RESTORE_MARK_LEVEL) {
             return;
         }
-        if (layout.jobs().stream().anyMatch(OldRestore::isWholeRestore)) {
+        if (layout.jobs().stream().anyMatch(Restorations::hasOpenedWhole)) {
+            // It began in an empty cluster, which 0.2.0 could load nothing into. So a mark has come with its backup.
             mark = RestoreMark.ABSENT;
             return;
         }
@@ -49,13 +50,6 @@ final class OldRestore {
                 Request.newBuilder()
                         .setTimestamps(Request.Timestamps.newBuilder().setCount(1)),
                 answer -> read(answer.getTimestamp()));
-    }
-
-    /** It began in an empty cluster, which 0.2.0 could load nothing into. So a mark has come with its backup. */
-    private static boolean isWholeRestore(ClusterJob job) {
-        return job.getState() == ClusterJob.State.DONE
-                && job.hasRestore()
-                && job.getRestore().getRangesCount() == 0;
     }
 
     private void read(long timestamp) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.Table;
 import io.lhstore.protocol.wire.Table.RestoreMark;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -13,11 +14,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class OldRestoreTest {
     @ParameterizedTest
-    @CsvSource({"DONE, false, true", "DONE, true, false", "FAILED, false, false", "ABANDONED, false, false"})
+    @CsvSource({"DONE, OPENING, false, true", "DONE, OPENING, true, false", "FAILED, OPENING, false, true", "FAILED, UNDOING, false, false", "ABANDONED, UNDOING, false, false"})
     void aMarkMeansNothingOnlyAfterAWholeRestoreByALaterRelease(
-            ClusterJob.State state, boolean refill, boolean absent) {
+            ClusterJob.State state, RestorePlan.Phase phase, boolean refill, boolean absent) {
         Table.Builder table = Table.newBuilder().setVersion(1).setFeatureLevel(ReservedRows.RESTORE_MARK_LEVEL);
-        var plan = table.addJobsBuilder().setState(state).getRestoreBuilder().setUrl("file:///backup");
+        var plan = table.addJobsBuilder().setState(state).getRestoreBuilder().setUrl("file:///backup").setPhase(phase);
         if (refill) {
             plan.addRangesBuilder();
         }
