@@ -44,7 +44,8 @@ final class LostDeletions {
 
     /** For a plan that is about to be recorded, perhaps in one change with the end of a job. */
     RecoveryPlan listedIn(RecoveryPlan plan) {
-        return Deletions.listedIn(plan, Stream.concat(all(), jobs.all().stream()).toList(), layout.featureLevel());
+        return Deletions.listedIn(
+                plan, Stream.concat(all(), jobs.all().stream()).toList(), layout.featureLevel());
     }
 
     /** To be called every tick, after the jobs' own review. */

@@ -122,8 +122,7 @@ final class Restoring {
     private @Nullable ClusterJob job() {
         if (bucket.doubt() != 0 && !availability.isClosed()) {
             for (ClusterJob job : context.layout.jobs()) {
-                if (Restorations.hasOpenedWhole(job)
-                        && availability.step().getRound() < job.getRound()) {
+                if (Restorations.hasOpenedWhole(job) && availability.step().getRound() < job.getRound()) {
                     return job;
                 }
             }

@@ -14,11 +14,21 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class OldRestoreTest {
     @ParameterizedTest
-    @CsvSource({"DONE, OPENING, false, true", "DONE, OPENING, true, false", "FAILED, OPENING, false, true", "FAILED, UNDOING, false, false", "ABANDONED, UNDOING, false, false"})
+    @CsvSource({
+        "DONE, OPENING, false, true",
+        "DONE, OPENING, true, false",
+        "FAILED, OPENING, false, true",
+        "FAILED, UNDOING, false, false",
+        "ABANDONED, UNDOING, false, false"
+    })
     void aMarkMeansNothingOnlyAfterAWholeRestoreByALaterRelease(
             ClusterJob.State state, RestorePlan.Phase phase, boolean refill, boolean absent) {
         Table.Builder table = Table.newBuilder().setVersion(1).setFeatureLevel(ReservedRows.RESTORE_MARK_LEVEL);
-        var plan = table.addJobsBuilder().setState(state).getRestoreBuilder().setUrl("file:///backup").setPhase(phase);
+        var plan = table.addJobsBuilder()
+                .setState(state)
+                .getRestoreBuilder()
+                .setUrl("file:///backup")
+                .setPhase(phase);
         if (refill) {
             plan.addRangesBuilder();
         }
