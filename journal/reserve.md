@@ -7,6 +7,7 @@ A full node needs room to free space. `Reserve` limits the two kinds of work tha
 | A fixed floor, below which both stop | Not built. Once another program had taken the room, no deletion could ever free any. |
 | **Limit each by the bytes that it has logged** | Kept. Deletions may log a quarter of what is free, and start afresh when the rows have nothing left to free. Catching up may go down to half of the reserve, or take a quarter of what is free. |
 | The receiver drops entries at its floor | Not built. Leaders would send them again at every heartbeat, for hours. A flag in each frame stops them instead. Snapshots are refused by the receiver. |
+| Snapshots begin while the disk is not full, and are refused at the floor | Dropped. [Eight were cut short together](bugs/refill-fills-the-disk.md). Now only as many begin as can end, and at the floor they first wait. |
 | Send deletions to a replica that is left behind | Impossible: its log has a gap before them. It gives up its rows instead. |
 | Refuse puts as soon as one replica is full | Not built. It would keep a bucket alive through one more failure, but a full disk would cost more than a dead node. |
 | Let a full replica acknowledge entries without the earlier ones | Not built. It changes what a majority proves, and a mistake there loses commits. |

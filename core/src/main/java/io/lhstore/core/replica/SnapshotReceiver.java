@@ -52,10 +52,12 @@ final class SnapshotReceiver {
         boolean accepted = true;
         if (install != null && install.offer.getTransfer() == part.getTransfer()) {
             install.heardAt = context.now();
-            if (Groups.isBucket(replica.group()) && context.reserve.isAtFloor()) {
-                installs.remove(replica.group());
-                accepted = false;
-            } else if (part.getNumber() == install.received + 1) {
+            if (part.getNumber() == install.received + 1) {
+                if (Groups.isBucket(replica.group()) && !part.getLast() && isAtFloor()) {
+                    // The sender repeats it for a while. The rows of a snapshot that is given up keep their room for
+                    // long.
+                    return;
+                }
                 store(replica, install, part);
             }
         } else {
@@ -111,7 +113,7 @@ final class SnapshotReceiver {
                 diskFull && !(replicas.mover.isHome(replica.group()) && context.reserve.hasRoomFor(offer.getBytes()));
         if (useless
                 || outdated
-                || (bucket && (busy || noRoom))
+                || (bucket && (busy || noRoom || !fitsBesideOthers(offer)))
                 || (bucket && replicas.claiming(Range.of(replica.group(), offer.getLevel()), replica) != null)) {
             return false;
         }
@@ -124,6 +126,21 @@ final class SnapshotReceiver {
         install.heardAt = context.now();
         installs.put(replica.group(), install);
         return true;
+    }
+
+    /** Snapshots can take the whole reserve between two measurements. */
+    private boolean isAtFloor() {
+        context.reserve.review();
+        return context.reserve.isAtFloor();
+    }
+
+    /** Several that share too little room would all be cut short. One alone may try, since its size is an estimate. */
+    private boolean fitsBesideOthers(SnapshotPart offer) {
+        long others = installs.values().stream()
+                .filter(install -> install.offer.getGroup() != offer.getGroup())
+                .mapToLong(install -> install.offer.getBytes())
+                .sum();
+        return others == 0 || context.reserve.canSpare(others + offer.getBytes());
     }
 
     /** A history that a rebuild has replaced may have split off buckets which the table never heard of. */

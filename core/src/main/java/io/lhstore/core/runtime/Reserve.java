@@ -24,7 +24,10 @@ public final class Reserve {
     private long freeBytes = -1;
     private long lockBytes;
 
-    /** What had yet to reach the disk at the last measurement: writes on their way, and the commits of all locks. */
+    /** The writes that were on their way to the disk at the last measurement. */
+    private long unwrittenBytes;
+
+    /** Those, and the commits of all locks of that time. */
     private long owedBytes;
 
     /** The first measurement comes before the log is replayed, which takes no room. */
@@ -53,7 +56,8 @@ public final class Reserve {
             roomAt = measuredAt;
         }
         freeBytes = bytes;
-        owedBytes = backlogBytes.getAsLong() + lockBytes;
+        unwrittenBytes = backlogBytes.getAsLong();
+        owedBytes = unwrittenBytes + lockBytes;
         isReplayUnmeasured = log.isReplaying();
         review();
         if (!disk.isFull() || !rows.isFreeingSpace()) {
@@ -76,10 +80,18 @@ public final class Reserve {
      * What is logged is written again as rows, and a lock once more in each checkpoint. None of that can be refused later,
      * so the disk is full already if it would take over half of the reserve.
      */
-    private void review() {
+    public void review() {
+        disk.observeFreeSpace(freeBytes - Math.max(0, aheadBytes() - reserveBytes / 2));
+    }
+
+    private long aheadBytes() {
         long unmeasured = isReplayUnmeasured ? 0 : log.appendedBytes() - measuredAt;
-        long ahead = owedBytes + 2 * unmeasured + lockBytes;
-        disk.observeFreeSpace(freeBytes - Math.max(0, ahead - reserveBytes / 2));
+        return owedBytes + 2 * unmeasured + lockBytes;
+    }
+
+    /** Whether so many bytes can be logged, and written again as rows, before the disk is full. */
+    public boolean canSpare(long bytes) {
+        return freeBytes - aheadBytes() - reserveBytes >= 2 * bytes;
     }
 
     /** Whether deletions have taken their share, and more must wait until that is won back. */
@@ -99,7 +111,7 @@ public final class Reserve {
 
     /** Whether a replica that catches up may take so many bytes. */
     public boolean hasRoomFor(long bytes) {
-        long free = freeBytes - (log.appendedBytes() - measuredAt) - lockBytes;
+        long free = freeBytes - unwrittenBytes - 2 * (log.appendedBytes() - measuredAt) - lockBytes;
         long taken = log.appendedBytes() - roomAt;
         return !disk.isFull() || bytes <= Math.max(free - reserveBytes / 2, free / FREE_PER_CAUGHT_UP - taken);
     }
