@@ -3,6 +3,7 @@ package io.lhstore.client.driver;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.transport.Address;
+import io.lhstore.transport.Backlog;
 import io.lhstore.transport.FlushPolicy;
 import io.lhstore.transport.FrameDecoder;
 import io.lhstore.transport.Tls;
@@ -59,6 +60,12 @@ final class Connections implements io.lhstore.client.engine.Transport {
     }
 
     @Override
+    public long backlogBytes(String address) {
+        Connection connection = open.get(address);
+        return connection == null ? 0 : connection.backlogBytes();
+    }
+
+    @Override
     public void close(String address) {
         for (Map<String, Connection> among : List.of(open, aside)) {
             Connection connection = among.remove(address);
@@ -87,6 +94,7 @@ final class Connections implements io.lhstore.client.engine.Transport {
         /** Once it is connected. */
         private FlushPolicy.@Nullable Link link;
 
+        private @Nullable Backlog backlog;
         private boolean answered;
         private boolean readWholeFrame;
 
@@ -101,6 +109,7 @@ final class Connections implements io.lhstore.client.engine.Transport {
             connecting.addListener(attempt -> {
                 if (attempt.isSuccess()) {
                     link = Transport.link(channel, channel::flush);
+                    backlog = new Backlog(channel);
                     untilConnected.forEach(this::send);
                     untilConnected.clear();
                 } else {
@@ -111,13 +120,22 @@ final class Connections implements io.lhstore.client.engine.Transport {
         }
 
         void send(Frame frame) {
-            if (link != null && connecting != null) {
+            if (link != null && backlog != null && connecting != null) {
+                backlog.add(frame.getSerializedSize());
                 var unused =
                         connecting.channel().write(frame, connecting.channel().voidPromise());
                 loop.policy().queued(link, frame);
             } else {
                 untilConnected.add(frame);
             }
+        }
+
+        long backlogBytes() {
+            return backlog != null
+                    ? backlog.bytes()
+                    : untilConnected.stream()
+                            .mapToLong(Frame::getSerializedSize)
+                            .sum();
         }
 
         void close() {

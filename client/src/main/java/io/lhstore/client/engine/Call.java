@@ -12,6 +12,12 @@ import org.jspecify.annotations.Nullable;
 final class Call {
     private static final int SMALLEST_PAGE = 64;
 
+    /** A copy of a smaller one costs little, and gets round what is queued. */
+    private static final int HEAVY_BYTES = 4 << 10;
+
+    /** Of the time that a copy has. The rest is for another node, in case only the way to this one is slow. */
+    private static final double SENDING_SHARE = 0.75;
+
     final Request.Builder request;
     final long deadline;
     final Consumer<Response> answered;
@@ -34,6 +40,12 @@ final class Call {
 
     long firstSentAt;
     long sentAt;
+    /** When this copy was last seen to advance towards its node. */
+    long movedAt = Long.MIN_VALUE;
+    /** In {@link Peer#queuedBytes}, what had still to arrive when it was sent, up to its own last byte. */
+    long wayStart;
+
+    long wayEnd;
     int bytes;
     int retries;
     /** How many nodes have been no help, which picks the next one to try. */
@@ -68,6 +80,21 @@ final class Call {
     /** Whether it ends a transaction, or confirms that one has ended. A store that closes waits for these. */
     boolean isFinishing() {
         return Operation.of(request).stage() == Operation.Stage.FINISH;
+    }
+
+    /** Since when the node could have had it. A copy of what is still on its way would only slow a slow link further. */
+    long leftAt(Peer receiver, long now) {
+        if (bytes >= HEAVY_BYTES && receiver.arrivedBytes < wayEnd) {
+            double timeUsed = (double) (now - sentAt) / (deadline - sentAt);
+            double arrived = (double) (receiver.arrivedBytes - wayStart) / (wayEnd - wayStart);
+            if (timeUsed >= Math.max(SENDING_SHARE, arrived)) {
+                return sentAt;
+            }
+            if (receiver.draining) {
+                movedAt = now;
+            }
+        }
+        return Math.max(sentAt, movedAt);
     }
 
     /** A page that a node could not read in time would take as long again, for ever. Any page is a valid answer. */

@@ -166,6 +166,9 @@ final class Calls {
         call.sentAt = timers.now();
         call.bytes = request.getSerializedSize();
         peer.waitingBytes += call.bytes;
+        peer.queuedBytes += call.bytes;
+        call.wayStart = peer.arrivedBytes;
+        call.wayEnd = peer.queuedBytes;
         if (peer.waiting++ == peer.parked) {
             peer.quietSince = timers.now();
         }
@@ -360,8 +363,8 @@ final class Calls {
     }
 
     private void checkOn(Call call, Peer peer) {
-        long waited =
-                timers.now() - Math.max(call.sentAt + call.bytes / Peers.SLOWEST_BYTES_PER_MILLI, peer.streamedAt);
+        long leftAt = call.leftAt(peer, timers.now());
+        long waited = timers.now() - Math.max(leftAt + call.bytes / Peers.SLOWEST_BYTES_PER_MILLI, peer.streamedAt);
         if (peer.suspect && waited >= HELD_MILLIS && !router.choose(call).suspect) {
             leaveSuspect(call, peer, true);
         } else if (waited

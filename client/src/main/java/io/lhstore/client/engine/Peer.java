@@ -16,6 +16,12 @@ final class Peer {
     int parked;
 
     long waitingBytes;
+    /** Of all the calls that were ever sent here, and how many of those bytes are known to have arrived or been lost. */
+    long queuedBytes;
+
+    long arrivedBytes;
+    /** More had arrived at the last look than at the one before, and the rest is on its way. */
+    boolean draining;
     /** When it was last heard, or began to owe an answer. */
     long quietSince;
 

@@ -224,6 +224,7 @@ final class Peers {
     /** @param ownPause how long this process has just been held up, which is not the peers' fault */
     void watchSilence(long ownPause) {
         for (Peer peer : open) {
+            watchBacklog(peer);
             peer.quietSince = Math.min(timers.now(), peer.quietSince + ownPause);
             long silence = peer.waiting > peer.parked ? timers.now() - peer.quietSince - allowance(peer) : 0;
             if (silence >= PING_MILLIS) {
@@ -236,9 +237,19 @@ final class Peers {
         }
     }
 
+    /** Only a crowded connection is worth a system call. That it drains is no sign of life: a paused node's does too. */
+    private void watchBacklog(Peer peer) {
+        long backlog = timers.now() < peer.crowdedUntil && peer.waiting > 0 ? transport.backlogBytes(peer.address) : 0;
+        long unflushed =
+                peer.outbox.stream().mapToLong(Request::getSerializedSize).sum();
+        long arrived = peer.queuedBytes - backlog - unflushed;
+        peer.draining = backlog > 0 && arrived > peer.arrivedBytes;
+        peer.arrivedBytes = Math.max(peer.arrivedBytes, arrived);
+    }
+
     /** A paused node keeps its connections open. The wait doubles, in case every address is only slow. */
     private void passOverInTime(Peer peer) {
-        if (peer.passOverAt == 0) {
+        if (peer.passOverAt == 0 || peer.draining) {
             peer.passOverAt = timers.now()
                     + (PASS_OVER_MILLIS << Math.min(peer.passedOver, MOST_DOUBLINGS))
                     + peer.waitingBytes / SLOWEST_BYTES_PER_MILLI;

@@ -12,6 +12,11 @@ public interface Transport {
         send(address, frame);
     }
 
+    /** How much of what {@link #send} was given has still to reach the other machine, or 0 if that is not known. */
+    default long backlogBytes(String address) {
+        return 0;
+    }
+
     /** Nothing answers there. If the name has other addresses, the next frame goes to another. */
     default void passOver(String address) {}
 

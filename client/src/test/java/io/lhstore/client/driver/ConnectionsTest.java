@@ -10,6 +10,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class ConnectionsTest {
@@ -35,6 +37,33 @@ class ConnectionsTest {
                 }
             }
         }
+    }
+
+    @Test
+    void theBacklogIsWhatTheOtherMachineHasNotTaken() throws IOException {
+        try (ServerSocket node = new ServerSocket(0, 1, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}))) {
+            node.setSoTimeout(PATIENCE_MILLIS);
+            node.setReceiveBufferSize(16 << 10);
+            String address = "127.0.0.1:" + node.getLocalPort();
+            loop.atEndOfTurn(() -> connections.send(address, frame("first" + "-".repeat(300_000) + "last")));
+            try (Socket socket = node.accept()) {
+                awaitText(socket, "first");
+                assertThat(backlogBytes(address)).isBetween(200_000L, 300_100L);
+                socket.getInputStream().skipNBytes(300_000);
+                awaitText(socket, "last");
+                long deadline = System.nanoTime() + PATIENCE_MILLIS * 1_000_000L;
+                while (backlogBytes(address) > 0) {
+                    assertThat(System.nanoTime()).isLessThan(deadline);
+                }
+                loop.atEndOfTurn(() -> connections.close(address));
+            }
+        }
+    }
+
+    private long backlogBytes(String address) {
+        CompletableFuture<Long> bytes = new CompletableFuture<>();
+        loop.atEndOfTurn(() -> bytes.complete(connections.backlogBytes(address)));
+        return bytes.orTimeout(PATIENCE_MILLIS, TimeUnit.MILLISECONDS).join();
     }
 
     private static Frame frame(String key) {

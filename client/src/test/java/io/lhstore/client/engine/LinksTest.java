@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Test;
 
 /** A connection that is slow, or leads to a node that is no help. */
 class LinksTest {
+    private static final int VALUE_BYTES = 600_000;
+
     private final Script script = new Script();
 
     @Test
@@ -22,6 +24,73 @@ class LinksTest {
         script.issueTimestamps();
         script.pass(300);
         assertThat(script.sentAside).map(Sent::toString).containsExactly("1 renew a");
+    }
+
+    @Test
+    void aValueThatIsStillOnItsWayIsNotSentAgain() {
+        sendValue();
+        assertThat(millisUntilCopy(30, 20_000)).as("once it has arrived").isBetween(20_000L, 20_700L);
+    }
+
+    @Test
+    void aConnectionThatDrainsIsNotClosedForAnotherAddress() {
+        sendValue();
+        assertThat(millisUntilCopy(100, 6000)).isGreaterThan(6000);
+        assertThat(script.passedOver).isEmpty();
+    }
+
+    @Test
+    void aValueLeavesALinkThatStops() {
+        sendValue();
+        assertThat(millisUntilCopy(30, 5000)).isBetween(5000L, 5700L);
+    }
+
+    @Test
+    void aValueThatWouldComeTooLateLeavesInTimeForAnotherNode() {
+        sendValue();
+        assertThat(millisUntilCopy(1, 30_000)).isBetween(22_400L, 22_600L);
+    }
+
+    @Test
+    void aValueLeavesAPausedNodeWhoseKernelTakesWhatFollows() {
+        sendValue();
+        script.pass(5);
+        for (int i = 0; i < 9; i++) {
+            startCommit("later" + i);
+        }
+        assertThat(millisUntilCopy(2000, 3000)).isLessThan(1100);
+    }
+
+    /** To a leader that answers nothing, as its pings wait behind the value. */
+    private void sendValue() {
+        script.paused.add(1);
+        startCommit("a");
+    }
+
+    private void startCommit(String row) {
+        Writes writes = new Writes();
+        writes.put(key(row), ByteString.copyFrom(new byte[VALUE_BYTES]));
+        var unused = script.engine.begin().commit(writes);
+        script.issueTimestamps();
+        script.expectOne("1 prewrite " + row);
+        script.backlogBytes += VALUE_BYTES;
+    }
+
+    /** The link carries data at that rate for so long. */
+    private long millisUntilCopy(int bytesPerMilli, int carriesMillis) {
+        for (int millis = 1; millis < 30_000; millis++) {
+            script.backlogBytes -= millis <= carriesMillis ? bytesPerMilli : 0;
+            script.pass(1);
+            for (Sent sent : script.sent()) {
+                if (sent.toString().endsWith("prewrite a")) {
+                    return millis;
+                }
+                if (sent.node() != 1) {
+                    script.answer(sent, Code.OK);
+                }
+            }
+        }
+        return Long.MAX_VALUE;
     }
 
     @Test

@@ -57,6 +57,8 @@ final class Script implements Transport {
     long now;
     /** What the bucket's leader asks of new transactions. */
     int startDelayMillis;
+    /** What has still to reach the bucket's leader. */
+    long backlogBytes;
 
     private final List<Sent> arriving = new ArrayList<>();
     private final List<Sent> unread = new ArrayList<>();
@@ -98,6 +100,11 @@ final class Script implements Transport {
     public void sendAside(String address, Frame frame) {
         frame.getRequestsList().forEach(request -> sentAside.add(new Sent(Integer.parseInt(address), request)));
         send(address, frame);
+    }
+
+    @Override
+    public long backlogBytes(String address) {
+        return address.equals("1") ? backlogBytes : 0;
     }
 
     @Override
