@@ -28,4 +28,4 @@ It is refilled as before. The control group follows the same rule, so it must fi
 
 **Cost.** A control group of three with one emptied and one restarted voter waits for `node trust`, which `status` advises. So does a cluster of three or four
 nodes after a power loss that damages one disk. Other groups in that state wait for the control group, and below feature level 4 for `node trust`.
-There is one new field in Raft's messages. A leader on 0.3.0 ignores it, so a group is protected once all its nodes are upgraded.
+There is one new field in Raft's messages. A leader on 0.3.0 ignores it, which took [another fix](old-release-revives-former-group.md).

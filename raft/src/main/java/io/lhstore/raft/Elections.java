@@ -148,7 +148,9 @@ final class Elections {
         if (message.getTerm() <= raft.term()) {
             host.send(from, raft.message(Kind.NEWER_TERM).build());
         } else if (isAsCurrent(message)) {
-            host.send(from, grant(Kind.PRE_VOTED, message).build());
+            if (!raft.abstains()) {
+                host.send(from, grant(Kind.PRE_VOTED, message).build());
+            }
         } else if (bereft) {
             // Both miss the leader, and this one has the longer log.
             raft.forgetLeader();
@@ -181,7 +183,7 @@ final class Elections {
 
     /** @param deposed whether this request has just ended this replica's lead */
     void answerVote(int from, RaftMessage message, boolean deposed) {
-        if (isAsCurrent(message) && raft.voteFor(from)) {
+        if (isAsCurrent(message) && !raft.abstains() && raft.voteFor(from)) {
             postpone();
             raft.sendAfterSync(from, grant(Kind.VOTED, message));
         } else if (deposed) {

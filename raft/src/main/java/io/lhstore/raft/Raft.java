@@ -421,20 +421,38 @@ public final class Raft {
 
     /** Says how far this replica's word can be relied on. */
     RaftMessage.Builder sign(RaftMessage.Builder message) {
-        return standing.sign(message).setOldestConfiguration(isEmptied() ? host.oldestConfiguration() : 0);
+        return standing.sign(message)
+                .setOldestConfiguration(mayHaveForgottenMembers() ? host.oldestConfiguration() : 0);
     }
 
-    /** Drops the sender's condition on the configuration, if this replica meets it. */
+    private boolean mayHaveForgottenMembers() {
+        return isEmptied() || (!isProven() && hasTooFewVoters());
+    }
+
+    private boolean hasTooFewVoters() {
+        int voters = configuration().getVotersCount();
+        return voters > 0 && host.areTooFew(voters);
+    }
+
+    /** Whether it must say nothing that could count, since the receiver might ignore its condition. */
+    boolean abstains() {
+        return isEmptied() && host.hasOldPeers();
+    }
+
+    /** Drops the sender's condition on the configuration, if this replica meets it, or has enough voters to do without. */
     RaftMessage weigh(RaftMessage message) {
+        if (message.getEmptied() && host.hasOldPeers()) {
+            return message.toBuilder().setOldestConfiguration(Long.MAX_VALUE).build();
+        }
         long oldest = message.getOldestConfiguration();
-        return oldest != 0 && hasConfigurationFrom(oldest)
+        return oldest != 0 && (hasConfigurationFrom(oldest) || !(message.getEmptied() || hasTooFewVoters()))
                 ? message.toBuilder().clearOldestConfiguration().build()
                 : message;
     }
 
     /** Whether its word counts in its own configuration. */
     boolean countsForItself() {
-        return !isEmptied() || hasConfigurationFrom(host.oldestConfiguration());
+        return !mayHaveForgottenMembers() || hasConfigurationFrom(host.oldestConfiguration());
     }
 
     /** A later one that is not applied shows nothing: a deposed leader may have appended it. */

@@ -20,11 +20,21 @@ public interface RaftHost {
     void logRefilled();
 
     /**
-     * For an emptied replica: the index of the oldest configuration that the group may still be in, as learned after
-     * this start. {@link Long#MAX_VALUE} until then. The replica has forgotten any change of members that it saw.
+     * For a replica that may have forgotten a change of members: the index of the oldest configuration that the group may
+     * still be in, as learned after this start. {@link Long#MAX_VALUE} until then.
      */
     default long oldestConfiguration() {
         return 0;
+    }
+
+    /** Whether a peer may be of a release that neither sets nor heeds a condition on the configuration. */
+    default boolean hasOldPeers() {
+        return false;
+    }
+
+    /** Whether so few voters are meant to become more, and one disk may be their only witness of that. */
+    default boolean areTooFew(int voters) {
+        return false;
     }
 
     /** Runs the action once all that was logged so far is durable. Actions run in the order given. */

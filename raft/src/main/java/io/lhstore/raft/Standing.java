@@ -4,7 +4,7 @@ import io.lhstore.protocol.wire.RaftMessage;
 
 /** How far a replica's word can be relied on, from least to most. Every vote and acknowledgement carries it. */
 enum Standing {
-    /** Emptied, and the configuration may be one that the group has left. Its word counts for nothing. */
+    /** Emptied or one of too few voters, and the configuration may be one that the group has left. Its word counts for nothing. */
     VOID,
     /** An earlier disk of its node may have held this group, and it has not been proven since. Survives restarts. */
     EMPTIED,

@@ -110,6 +110,8 @@ class FullHeapTest {
         cluster.kill(1);
         cluster.start(1);
         try (Store store = cluster.builder().timeout(Duration.ofMinutes(2)).connect()) {
+            // A recovery's only voter waits for this after a restart.
+            store.admin().trust(1);
             assertThat(store.<Boolean>transact(
                             tx -> tx.get(Key.of("row", "%020d".formatted(7))).isPresent()))
                     .isFalse();

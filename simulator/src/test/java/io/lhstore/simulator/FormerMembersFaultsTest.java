@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.client.UnavailableException;
+import io.lhstore.client.admin.Recovery;
 import io.lhstore.client.admin.Status;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.Directive;
+import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Member.Role;
+import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.protocol.wire.RecoveryPlan.Stage;
+import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
@@ -18,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group's former voters must not stand in for it, when those who saw it move have an old disk or an empty one. */
 class FormerMembersFaultsTest extends Script {
@@ -120,6 +126,205 @@ class FormerMembersFaultsTest extends Script {
         assertThat(get("k/")).isEqualTo("before");
     }
 
+    @ParameterizedTest(name = "{0} control nodes")
+    @ValueSource(ints = {0, 3})
+    void aCopyOfARecoverysOnlyVoterServesNothing(int control) {
+        Host survivor = recoverOnOne(control);
+        Disk copy = survivor.disk().copy();
+        List<Host> newcomers = List.of(cluster.add(Role.ANY), cluster.add(Role.ANY));
+        awaitRest();
+        put("k/", "after");
+
+        newcomers.forEach(Host::crash);
+        forget(List.of(survivor), survivor, copy);
+        // It must not learn from the table that the bucket has grown.
+        Hold<Directive> tables = hold(Directive.class, _ -> true);
+        survivor.start();
+
+        assertNobodyServes(control);
+        tables.stopCatching();
+        newcomers.forEach(Host::start);
+        assertThat(get("k/")).isEqualTo("after");
+    }
+
+    /** The second voter has a true disk, but was away when the first added the third. */
+    @Test
+    void aCopyFromBetweenTwoStepsOfARepairServesNothing() {
+        Host survivor = recoverOnOne(0);
+        Host second = cluster.add(Role.ANY);
+        awaitVoters(survivor, 2);
+        Disk first = survivor.disk().copy();
+        Hold<RaftMessage> growth = hold(
+                        RaftMessage.class,
+                        message -> message.getEntriesList().stream()
+                                .anyMatch(entry -> entry.getConfiguration().getVotersCount() == 3))
+                .to(second.port());
+        Host third = cluster.add(Role.ANY);
+        awaitVoters(survivor, 3);
+        second.crash();
+        growth.stopCatching();
+        put("k/", "after");
+
+        third.crash();
+        forget(List.of(survivor), survivor, first);
+        survivor.start();
+        second.start();
+
+        assertNobodyServes(0);
+        third.start();
+        assertThat(get("k/")).isEqualTo("after");
+    }
+
+    @Test
+    void aRecoverysOnlyVoterWaitsAfterARestartForTheTrustThatStatusAdvises() {
+        Host survivor = recoverOnOne(0);
+        survivor.crash();
+        survivor.start();
+
+        assertNobodyServes(0);
+        Advice.trust(cluster, cluster.running());
+        assertThat(get("k/")).isEqualTo("before");
+        cluster.add(Role.ANY);
+        cluster.add(Role.ANY);
+    }
+
+    @Test
+    void aRecoverysOnlyVoterNeedsNoOperatorIfTheControlGroupIsWhole() {
+        recoverOnOne(3);
+        cluster.running().forEach(host -> {
+            host.crash();
+            host.start();
+        });
+
+        assertThat(get("k/")).isEqualTo("before");
+        cluster.add(Role.ANY);
+        cluster.add(Role.ANY);
+    }
+
+    @Test
+    void beforeAnUpgradeIsOverStatusAdvisesTrustForABucketThatRestartsInItsRecovery() {
+        featureLevel = 3;
+        List<Host> holders = startOn(3, 3);
+        Host survivor = holders.getFirst();
+        holders.subList(1, 3).forEach(Host::destroy);
+        seconds(5);
+        Rescuer rescuer = new Rescuer(cluster);
+        Recovery.Plan plan = rescuer.recovery.plan(rescuer.recovery.suspects()).orElseThrow();
+        Hold<Request> reports = hold(
+                Request.class, request -> request.getAdmin().getRecoveryReport().getStep() == Stage.REBUILDING_VALUE);
+        rescuer.begin(plan);
+        eventually("it is rebuilt", () -> cluster.leader(0).isPresent());
+        seconds(1);
+        survivor.crash();
+        survivor.start();
+        reports.stopCatching();
+        seconds(5);
+
+        assertThat(cluster.leader(0)).isEmpty();
+        Advice.trust(cluster, cluster.running());
+        rescuer.await(plan);
+        assertThat(get("k/")).isEqualTo("before");
+        cluster.add(Role.ANY);
+        cluster.add(Role.ANY);
+    }
+
+    @ParameterizedTest(name = "{0} nodes and replicas")
+    @ValueSource(ints = {1, 2})
+    void fewReplicasByDesignRestartUnaided(int count) {
+        List<Host> nodes = startOn(count, 0);
+        nodes.forEach(Host::crash);
+        nodes.forEach(Host::start);
+
+        assertThat(get("k/")).isEqualTo("before");
+    }
+
+    /** Release 0.3.0 neither sets nor reads the condition. */
+    @ParameterizedTest(name = "the deposed leader still runs: {0}")
+    @ValueSource(booleans = {false, true})
+    void formerVotersServeNothingThoughTheConditionIsIgnored(boolean running) {
+        featureLevel = 3;
+        List<Host> former = startOn(3, 3);
+        Host deposed = leader(0);
+        former.remove(deposed);
+        former.add(deposed);
+        Disk copy = former.getFirst().disk().copy();
+        deposed.clock().setRate(0);
+        Runnable reconnect = isolate(deposed.port());
+        List<Host> newcomers = moveAllBut(former);
+        long snapshot = timestamp();
+        cluster.wires.tap((_, _, frame) -> {
+            Frame.Builder unconditional = frame.toBuilder();
+            unconditional.getRaftBuilderList().forEach(RaftMessage.Builder::clearOldestConfiguration);
+            return unconditional.build();
+        });
+        List<RaftMessage> counting = new ArrayList<>();
+        long held = replica(deposed, 0).orElseThrow().getLastIndex();
+        cluster.wires.tap((_, to, frame) -> {
+            frame.getRaftList().stream()
+                    .filter(message -> to.equals(deposed.port()) && message.getGroup() == 0 && message.getEmptied())
+                    .filter(message -> switch (message.getKind()) {
+                        case PRE_VOTED, VOTED, CONFIRMED -> true;
+                        case APPENDED -> message.getIndex() > held;
+                        default -> false;
+                    })
+                    .forEach(counting::add);
+            return frame;
+        });
+
+        newcomers.forEach(Host::crash);
+        forget(former.subList(0, 2), former.getFirst(), copy);
+        former.get(1).start();
+        seconds(2);
+        Hold<Directive> tables = hold(Directive.class, _ -> true);
+        former.getFirst().start();
+        reconnect.run();
+        deposed.clock().setRate(100);
+        if (!running) {
+            deposed.crash();
+            deposed.start();
+            seconds(5);
+        }
+        CompletableFuture<Response> answer = ask(deposed, getAt("k/", snapshot));
+        seconds(10);
+
+        assertValueOrRetry(await(answer), "after");
+        assertThat(counting).as("what 0.3.0 would count").isEmpty();
+        tables.stopCatching();
+        newcomers.forEach(Host::start);
+        assertThat(get("k/")).isEqualTo("after");
+    }
+
+    @Test
+    void beforeAnUpgradeIsOverAnEmptiedNodeIsRefilledUnaided() {
+        featureLevel = 3;
+        List<Host> nodes = startOn(3, 0);
+        restartEmpty(nodes.getFirst());
+        put("k/", "after");
+        awaitRest();
+        nodes.getLast().crash();
+
+        assertThat(get("k/")).isEqualTo("after");
+        nodes.getLast().start();
+    }
+
+    private Host recoverOnOne(int control) {
+        List<Host> holders = startOn(3, control);
+        holders.subList(1, 3).forEach(Host::destroy);
+        seconds(5);
+        new Rescuer(cluster).recover();
+        assertThat(get("k/")).isEqualTo("before");
+        seconds(2);
+        return holders.getFirst();
+    }
+
+    private void awaitVoters(Host host, int voters) {
+        eventually(
+                "all groups have " + voters + " voters",
+                () -> host.inspect().getReplicasList().stream()
+                        .allMatch(replica -> replica.getConfiguration().getVotersCount() == voters));
+        seconds(2);
+    }
+
     private List<Host> startOn(int count, int control) {
         controlNodes = control;
         replicas = count;
@@ -134,7 +339,8 @@ class FormerMembersFaultsTest extends Script {
     private List<Host> moveAllBut(List<Host> former) {
         List<Host> leaving = former.subList(1, former.size());
         List<Integer> ids = leaving.stream().map(this::id).toList();
-        List<Host> newcomers = leaving.stream().map(_ -> cluster.add(Role.ANY)).toList();
+        List<Host> newcomers =
+                leaving.stream().map(_ -> cluster.add(Role.ANY, featureLevel)).toList();
         eventually(
                 "they have joined",
                 () -> newcomers.stream().allMatch(host -> cluster.member(host).isPresent()));

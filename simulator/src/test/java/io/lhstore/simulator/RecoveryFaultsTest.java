@@ -389,7 +389,13 @@ class RecoveryFaultsTest extends Script {
         });
 
         rescuer.begin(plan);
-        eventually("it is done", () -> cluster.layout.recovery().getStage() == RecoveryPlan.Stage.DONE);
+        eventually("it is done", () -> {
+            if (controlLost) {
+                // The rebuilt group's only voter can't tell its restart from the return of an old copy.
+                Advice.trust(cluster, cluster.running());
+            }
+            return cluster.layout.recovery().getStage() == RecoveryPlan.Stage.DONE;
+        });
         assertThat(crashedAt).hasSizeGreaterThan(4);
         assertThat(get("k/")).isEqualTo("kept");
         Recovery.Plan joined = new Rescuer(cluster).recovery.plan(lost).orElseThrow();

@@ -1,6 +1,7 @@
 package io.lhstore.client.admin;
 
 import io.lhstore.protocol.FeatureLevel;
+import io.lhstore.protocol.Generations;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lh;
@@ -214,9 +215,14 @@ final class Diagnosis {
         }
     }
 
-    /** In the middle of a move, the replicas know the voters before the table does. Only the newest log can win. */
+    /** In a move or a recovery, the replicas know the voters before the table does. Only the newest log can win. */
     private List<Integer> votersOf(Placement placement) {
-        return Stream.concat(placement.getReplicasList().stream(), placement.getTargetList().stream())
+        Stream<Integer> rebuilder =
+                RecoveryPlans.isRunning(layout.recovery()) && !leaders.containsKey(placement.getGroup())
+                        ? RecoveryPlans.find(layout.recovery(), placement.getGroup()).map(LostGroup::getHost).stream()
+                        : Stream.empty();
+        return Stream.of(placement.getReplicasList().stream(), placement.getTargetList().stream(), rebuilder)
+                .flatMap(nodes -> nodes)
                 .map(id -> reported.get(new ReplicaOf(placement.getGroup(), id)))
                 .filter(Objects::nonNull)
                 .filter(replica -> replica.getConfiguration().getVotersCount() > 0
@@ -339,7 +345,12 @@ final class Diagnosis {
 
     /** A recovery rebuilds a group once, on one node, and from the copy that its plan names. */
     private boolean isToBeRebuilt(LostGroup lost) {
+        NodeInfo.Replica replica = reported.get(new ReplicaOf(lost.getGroup(), lost.getHost()));
+        boolean restartedSince = replica != null
+                && !replica.getProven()
+                && Generations.isReplaced(lost.getIndex(), replica.getLastIndex());
         return Losses.isStillAhead(layout.recovery(), lost)
+                && !restartedSince
                 && survey.info(lost.getHost()) != null
                 && !(lost.getSurvivor() != 0 && isEmptied(lost.getGroup(), lost.getSurvivor()));
     }
@@ -372,12 +383,16 @@ final class Diagnosis {
                 .toList();
         List<Integer> doubted =
                 unproven.stream().filter(id -> !blank.contains(id)).toList();
-        if (down.isEmpty()
-                && !emptied.isEmpty()
-                && up - emptied.size() <= majority
-                && !doubted.isEmpty()
-                && !canConfirmTable()) {
+        if (needsConfirmedTable(voters, emptied, doubted) && down.isEmpty() && !canConfirmTable()) {
             refillWaits = true;
+            if (group != Groups.CONTROL && supportsConfirmation() && controlMayElect()) {
+                return "waiting for the control group to elect a leader.";
+            }
+            if (emptied.isEmpty()) {
+                return "waiting under the restart rule: " + nodes(doubted) + " restarted before the replicas that a"
+                        + " recovery gave up were replaced, so the group may since have grown to nodes that an old"
+                        + " disk would not know. Start any other nodes; or, only" + trust(doubted);
+            }
             return "waiting under the restart rule: " + nodes(emptied) + " came back empty while " + nodes(doubted)
                     + " restarted, so the group may since have moved to nodes that these have forgotten. Start any"
                     + " other nodes; or, only" + trust(doubted);
@@ -402,9 +417,35 @@ final class Diagnosis {
                 + trust(doubted);
     }
 
-    /** Until then, an emptied replica counts as missing. */
+    /** Until then, an emptied replica counts as missing, and so does a restarted one among too few voters. */
+    private boolean needsConfirmedTable(List<Integer> voters, List<Integer> emptied, List<Integer> doubted) {
+        return !doubted.isEmpty()
+                && (areTooFew(voters)
+                        || (!emptied.isEmpty() && voters.size() - emptied.size() <= voters.size() / 2 + 1));
+    }
+
+    private boolean areTooFew(List<Integer> voters) {
+        return Groups.areTooFew(voters.size(), layout.parameters().getReplicas());
+    }
+
     private boolean canConfirmTable() {
-        return leaders.containsKey(Groups.CONTROL) && layout.featureLevel() >= Operation.CONFIRM_TABLE.featureLevel();
+        return leaders.containsKey(Groups.CONTROL) && supportsConfirmation();
+    }
+
+    private boolean supportsConfirmation() {
+        return layout.featureLevel() >= Operation.CONFIRM_TABLE.featureLevel();
+    }
+
+    /** Whether it has a quorum without an operator, so that no disk need be trusted for its sake. */
+    private boolean controlMayElect() {
+        List<Integer> voters = votersOf(Objects.requireNonNull(layout.placement(Groups.CONTROL)));
+        List<Integer> intact = voters.stream()
+                .filter(id -> survey.info(id) != null || late.contains(id))
+                .filter(id -> !isEmptied(Groups.CONTROL, id) && !isBlank(Groups.CONTROL, id))
+                .toList();
+        int majority = voters.size() / 2 + 1;
+        return intact.stream().filter(id -> !isUnproven(Groups.CONTROL, id)).count() >= majority
+                || (!areTooFew(voters) && (intact.size() > majority || intact.size() == voters.size()));
     }
 
     private static String trust(List<Integer> doubted) {

@@ -284,6 +284,35 @@ class DiagnosisTest {
     }
 
     @Test
+    void noTrustIsAdvisedForATableThatTheControlGroupIsAboutToConfirm() {
+        layout.apply(
+                layout.since(1).toBuilder().setVersion(2).setFeatureLevel(4).build());
+        nodes.forEach((id, info) -> {
+            info.clearLeads();
+            for (int group = Groups.ORACLE; group <= (id < 3 ? Groups.CONTROL : 0); group++) {
+                if (id == 3) {
+                    info.setRefilling(true).addEmptied(group);
+                } else {
+                    info.addReplicas(NodeInfo.Replica.newBuilder().setGroup(group));
+                }
+            }
+        });
+
+        assertThat(String.join("\n", status().problems()))
+                .contains("bucket 0: waiting for the control group")
+                .doesNotContain("node trust");
+
+        nodes.remove(1);
+        nodes.remove(2);
+
+        assertThat(status().problems())
+                .filteredOn(problem -> problem.startsWith("bucket 0"))
+                .singleElement()
+                .asString()
+                .contains("node trust 4", "node trust 5");
+    }
+
+    @Test
     void bothEndsOfAMoveMayNotStopTogether() {
         Placement moving = layout.placement(0).toBuilder()
                 .setVersion(2)

@@ -9,9 +9,10 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 
 /**
- * Tells emptied replicas which configurations are over. The node may have got its table from former members, so it goes
- * only by one that a quorum of the control group has confirmed since it started. Once is enough: a later change of
- * members is seen by this replica, or by a majority without it.
+ * Tells emptied replicas, and restarted ones among too few voters, which configurations are over. The node may have got
+ * its table from an old disk or from former members, so it goes only by one that a quorum of the control group has
+ * confirmed since it started. Once is enough: a later change of members is seen by this replica, or by a majority
+ * without it.
  */
 final class ConfirmedTable {
     private static final long UNKNOWN = Long.MAX_VALUE;
@@ -31,19 +32,22 @@ final class ConfirmedTable {
     }
 
     /** A bucket that the table lacks has not moved yet. */
-    long oldestConfiguration(int group) {
+    long oldestConfiguration(Replica replica) {
+        // A sole voter gets no message to notice.
+        needed |= !replica.raft().isEmptied();
         if (context.layout.version() < version) {
             return UNKNOWN;
         }
-        Placement placement = context.layout.placement(group);
+        Placement placement = context.layout.placement(replica.group());
         return placement == null ? 0 : placement.getConfigIndex();
     }
 
+    boolean isSupported() {
+        return context.layout.featureLevel() >= Operation.CONFIRM_TABLE.featureLevel();
+    }
+
     void tick() {
-        if (needed
-                && version == UNKNOWN
-                && !asking
-                && context.layout.featureLevel() >= Operation.CONFIRM_TABLE.featureLevel()) {
+        if (needed && version == UNKNOWN && !asking && isSupported()) {
             asking = true;
             Request request = Request.newBuilder()
                     .setFetchTable(Request.FetchTable.newBuilder()

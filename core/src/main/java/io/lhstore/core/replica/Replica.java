@@ -248,6 +248,8 @@ public final class Replica {
         if (raft.isEmptied()) {
             setEmptied(false);
         }
+        // The recovery vouches for this start, and for no later one.
+        raft.trust();
         raft.takeOver();
         advance();
     }

@@ -41,7 +41,17 @@ record ReplicaHost(Replica replica, Context context, Replicas replicas) implemen
 
     @Override
     public long oldestConfiguration() {
-        return replicas.confirmedTable.oldestConfiguration(replica.group());
+        return replicas.confirmedTable.oldestConfiguration(replica);
+    }
+
+    @Override
+    public boolean hasOldPeers() {
+        return !replicas.confirmedTable.isSupported();
+    }
+
+    @Override
+    public boolean areTooFew(int voters) {
+        return Groups.areTooFew(voters, context.layout.parameters().getReplicas());
     }
 
     @Override
