@@ -13,5 +13,6 @@ In the run that was traced, the cleaner was moving values as the last byte went.
 At the floor a part goes unanswered, so the snapshot goes on if room comes while the sender repeats it, which is for five election periods.
 
 **Test.** `RefillRoomTest`. Without the fix, no snapshot of eight was installed, one took more than was free, and one began again after 2 s without room.
+The script for real processes passed 6 of 6 runs, with at least 26 MiB free throughout. Beside them it failed without the fix. [Another program can still take the last byte](last-byte-keeps-damaged.md).
 
 **Cost.** A node with little room takes one copy at a time, so there a slow copy holds up the others.

@@ -29,7 +29,7 @@ cluster() { local k
 # keys COMMAND ARGUMENT...: see Keys.java
 keys() {
   [ -d "$D/classes" ] || "$JAVA_HOME/bin/javac" -nowarn -proc:none -d "$D/classes" -cp "$JAR" "$HERE/Keys.java" || finish 2 "Keys did not compile"
-  "$JAVA_HOME/bin/java" -Xmx1g -XX:+UseSerialGC --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
+  "$JAVA_HOME/bin/java" -Xmx1g -XX:+UseSerialGC -XX:-UsePerfData --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
     -cp "$JAR:$D/classes" Keys "$LHSTORE_CLUSTER" "$@" 2>>"$D/keys.log"
 }
 # free_mib NAME
