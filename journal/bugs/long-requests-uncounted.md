@@ -8,6 +8,6 @@
 
 **Fix.** Each stage has its own count. Loads count as prewrites do. Other requests to a bucket count beyond their first 512 bytes, so a short one is never refused for bytes, and no stage takes another's room.
 
-**Test.** `LongReadsTest.soAreWaitingRollbacks`: without the fix all 40 waited. Loads have no test of their own.
+**Test.** `LongReadsTest.soAreWaitingCommits`, which had rollbacks [while those waited](long-keys-kill-nodes.md): without the fix all 40 waited. Loads have no test of their own.
 
 **Cost.** Beyond twice `backlog-bytes` of long keys, a commit or rollback is sent again later. Not measured.

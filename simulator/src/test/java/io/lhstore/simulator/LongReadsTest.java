@@ -41,20 +41,21 @@ class LongReadsTest extends Script {
     }
 
     @Test
-    void soAreWaitingRollbacks() {
+    void soAreWaitingCommits() {
         settings = settings.with(Setting.BACKLOG_BYTES, 100_000);
         start(3, 1);
         Host leader = leader(0);
         long start = timestamp();
+        long commit = timestamp();
         Runnable repair = isolate(leader.port());
 
-        List<CompletableFuture<Response>> rollbacks = IntStream.range(0, 40)
-                .mapToObj(i -> ask(leader, rollback("k".repeat(8000) + i + "/", start)))
+        List<CompletableFuture<Response>> commits = IntStream.range(0, 40)
+                .mapToObj(i -> ask(leader, commit("k".repeat(8000) + i + "/", start, commit)))
                 .toList();
         world.run(50 * MILLI);
         repair.run();
 
-        assertThat(rollbacks.stream().filter(rollback -> !rollback.isDone())).hasSizeBetween(25, 28);
+        assertThat(commits.stream().filter(answer -> !answer.isDone())).hasSizeBetween(25, 28);
     }
 
     @Test

@@ -218,6 +218,8 @@ public final class Bucket implements Machine {
             case BucketCommand.SparingStep step -> takeOrUnload(step.step());
             case BucketCommand.Unload page -> unload(page);
             case BucketCommand.Rollback rollback -> rollBack(rollback);
+            case BucketCommand.Unlock(long start, long lock) ->
+                rollBack(new BucketCommand.Rollback(lockNumbered(lock).getKey(), start, lock));
             case BucketCommand.RaiseFence raise -> fence = Math.max(fence, raise.fence());
             case BucketCommand.RaiseHorizon raise -> availability.raiseHorizon(raise.horizon());
             case BucketCommand.SetLeaseSpan lease -> leaseSpan = lease.span();
@@ -237,7 +239,10 @@ public final class Bucket implements Machine {
     @Override
     public void salvage(ByteString entry, Replica replica) {
         for (Command command : Messages.parse(Commands.parser(), entry).getCommandsList()) {
-            boolean ends = command.getKind() == Command.Kind.COMMIT || command.getKind() == Command.Kind.ROLLBACK;
+            boolean ends = switch (command.getKind()) {
+                case COMMIT, ROLLBACK, UNLOCK -> true;
+                default -> false;
+            };
             Command lock = ends ? findLock(command.getLock()) : null;
             // A key's versions must come in order, so what follows a lock that stays has to wait too.
             if (lock != null && (lock.getPrimary().equals(lock.getKey()) || unsettledKeys.contains(lock.getKey()))) {
@@ -266,11 +271,17 @@ public final class Bucket implements Machine {
         listener.locked(lock.getKey());
     }
 
-    private Command unlock(long lockNumber) {
-        Command lock = locks.remove(lockNumber);
+    private Command lockNumbered(long lockNumber) {
+        Command lock = findLock(lockNumber);
         if (lock == null) {
             throw new IllegalStateException("bucket " + number + " has no lock " + lockNumber);
         }
+        return lock;
+    }
+
+    private Command unlock(long lockNumber) {
+        Command lock = lockNumbered(lockNumber);
+        locks.remove(lockNumber);
         lockBytes -= Locks.bytesOf(lock);
         releasedBytes += Locks.bytesOf(lock);
         listener.unlocked(lock.getKey());

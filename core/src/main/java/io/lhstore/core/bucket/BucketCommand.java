@@ -26,6 +26,9 @@ public sealed interface BucketCommand {
     /** Leaves a marker. {@code lock} is 0 if the transaction has none on the key. */
     record Rollback(ByteString key, long start, long lock) implements BucketCommand {}
 
+    /** A rollback at the key of the lock with this number. */
+    record Unlock(long start, long lock) implements BucketCommand {}
+
     /** A version from a backup, in a log of feature level 2. */
     record Load(RowChange.Version version) implements BucketCommand {}
 
@@ -68,6 +71,7 @@ public sealed interface BucketCommand {
             case LOCK -> new Lock(command);
             case COMMIT -> new Commit(command.getLock(), command.getCommit(), command.getExcusal());
             case ROLLBACK -> new Rollback(command.getKey(), command.getStart(), command.getLock());
+            case UNLOCK -> new Unlock(command.getStart(), command.getLock());
             case LOAD ->
                 new Load(new RowChange.Version(
                         command.getKey(), command.getStart(), command.getCommit(), command.getValue()));
@@ -117,6 +121,8 @@ public sealed interface BucketCommand {
                         .build();
             case Rollback(ByteString key, long start, long lock) ->
                 of(Kind.ROLLBACK).setKey(key).setStart(start).setLock(lock).build();
+            case Unlock(long start, long lock) ->
+                of(Kind.UNLOCK).setStart(start).setLock(lock).build();
             case Load(RowChange.Version version) ->
                 of(Kind.LOAD)
                         .setKey(version.key())

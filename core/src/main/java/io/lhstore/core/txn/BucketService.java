@@ -240,9 +240,15 @@ public final class BucketService implements Service {
         acknowledge(call, cells.rollBack(cell, call.request().getTimestamp(), false));
     }
 
-    /** If the sender wants no answer, the batch need not hurry. Should it be lost, the resolver makes up for it. */
+    /**
+     * If the sender wants no answer, the batch need not hurry. Should it be lost, the resolver makes up for it. So a long
+     * key need not wait in memory for the batch.
+     */
     private void acknowledge(Call call, Batch batch) {
         if (call.request().getId() == 0) {
+            call.reply(Code.OK);
+        } else if (Cells.isLong(call.request().getKey()) && !batch.applied) {
+            cells.proposals.hurry();
             call.reply(Code.OK);
         } else {
             cells.proposals.afterApplied(batch, call, () -> call.reply(Code.OK));

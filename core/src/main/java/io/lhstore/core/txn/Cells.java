@@ -35,6 +35,11 @@ final class Cells {
     /** How exactly a recovery can tell from when on writes are in doubt. */
     private static final int STAMP_MILLIS = 100;
 
+    /** Nodes have room for a transaction's longer keys in its locks, but not again in the requests and entries that end them. */
+    private static final int SHORT_KEY_BYTES = 128;
+
+    private static final int UNLOCK_LEVEL = 4;
+
     final Proposals proposals;
     final Turns turns;
 
@@ -217,16 +222,23 @@ final class Cells {
 
     /**
      * Leaves a marker, lock or no lock, so that a late prewrite is refused. But every put that a full disk refuses is rolled
-     * back, so there a marker that neither ends a lock nor decides is left out. A late lock then expires, as if the rollback were lost.
+     * back, so there a marker that neither ends a lock nor decides is left out. So it is for a long key, since the same goes for a full memory.
+     * A late lock then expires, as if the rollback were lost.
      */
     Batch rollBack(Cell cell, long start, boolean deciding) {
-        if (!deciding && !cell.isLockedBy(start) && tenure.needsFullNode()) {
+        if (!deciding && !cell.isLockedBy(start) && (isLong(cell.key) || tenure.needsFullNode())) {
             tidy(cell);
             return cell.lastBatch;
         }
         long lock = cell.isLockedBy(start) ? cell.lockNumber() : 0;
-        BucketCommand command = new BucketCommand.Rollback(cell.key, start, lock);
+        BucketCommand command = lock != 0 && isLong(cell.key) && context.layout.featureLevel() >= UNLOCK_LEVEL
+                ? new BucketCommand.Unlock(start, lock)
+                : new BucketCommand.Rollback(cell.key, start, lock);
         return conclude(cell, command, start, 0, null, deciding);
+    }
+
+    static boolean isLong(ByteString key) {
+        return key.size() > SHORT_KEY_BYTES;
     }
 
     void afterUnlock(Cell cell, Call call, Runnable action) {
