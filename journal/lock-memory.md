@@ -27,6 +27,6 @@ Without it, [large transactions starved small ones](bugs/bulk-writers-starve-sma
 ## Still open
 
 - A waiting client sends its refused prewrites again every 128 ms or so, which takes time from the transactions that may go on.
-  One store's large commits [wait in the store](bugs/many-large-commits-time-out.md), but those of many stores don't. With 48 stores that wrote 8 MiB values, 11 of 114 transactions
-  failed. A node closes a connection whose unfinished frame has no room, where it should give it a turn.
+  One store's large commits [wait in the store](bugs/many-large-commits-time-out.md), and those of many [at a node](bugs/large-commits-collapse.md), unless they only delete.
+- A node [closes a connection](bugs/large-frames-get-resets.md) whose unfinished frame has no room, where it should give it a turn.
   Leaving it unread would not do, since the sender's kernel ends a connection that takes nothing for 4 s.

@@ -19,6 +19,12 @@
     </dependency>
     <dependency>
       <groupId>io.lhstore</groupId>
+      <artifactId>lhstore-core</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.lhstore</groupId>
       <artifactId>lhstore-storage</artifactId>
     </dependency>
     <dependency>

@@ -1,13 +1,19 @@
-# Many large writers commit almost nothing (open)
+# Many large writers committed almost nothing
 
 **Found by** a model tester, on real processes, during work on 0.4.0.
 
-**How it showed.** Sixty writers of 4 MB on keys of their own committed 2, 0 and 2 transactions on a busy machine. Six committed 60 of 60. Of 40 Python workers with commits of 20 MB, 20 got a reset connection in one run, and 2 in another.
+**How it showed.** Sixty writers of 4 MB on keys of their own, each with a store, committed 2, 0, 2 and 0 transactions in 30 s on a busy machine. Six committed 60 of 60.
 
-**Cause.** By reading: when the memory for locks is full and the oldest stands still for half a second, all others get a conflict and begin again. A node also has room for only one large unfinished frame, and closes the other senders.
+**Cause.** Only values of 1 MiB waited at a node for room. Commits of many smaller ones were all sent at once, refused, and sent again. That filled the nodes' buffers, so connections were closed
+and leaders lost. Each held a part of the memory for locks, and when the oldest stood still, the others got a conflict and began again.
 
-**Fix.** None has been tried, for lack of time.
+**Fix.** Such a commit waits in the same queue before it sends anything (`RoomRequest`, and the same in Python). It asks at the key of its last put, whose prewrite frees the room.
+While a node is full of locks, it goes on waiting and gets no conflict.
 
-**Test.** `known-issues/limits/large-commits-collapse.sh`, expected to fail.
+Keeping the room for as long as a commit makes progress lost, by reasoning: one on a slow link would hold up all others.
 
-**Cost.** None.
+**Test.** `LargeValuesTest`, and `test_calls.py`. In one run each, with a load of over 120 on 32 cores, the sixty writers then committed 101 transactions, and 6 ended at their timeout.
+Twenty writers of 60 MB committed 17 of 40 in time, against 1 before. None got a conflict.
+
+**Cost.** One more round trip for a commit of 1 MiB or more. A small node lets about 8 MiB of them begin at a time, and a large one 64 MiB. One that stands still holds up the next for up to 3 s.
+Neither was measured. Commits that only delete, or that mix large and small values, do not wait as a whole. The whole fix needs feature level 4 and a client of 0.4.0.

@@ -161,7 +161,8 @@ def test_tasks_take_turns_on_two_hot_keys(cluster, row):
     assert len(runs) < 300, "turns save most reruns"
 
 
-def test_only_a_large_value_waits_for_room(store, row, monkeypatch):
+@pytest.fixture
+def steps(monkeypatch):
     call, steps = Cluster.call, []
 
     async def noting(cluster, request, *arguments, **options):
@@ -170,10 +171,22 @@ def test_only_a_large_value_waits_for_room(store, row, monkeypatch):
         return response
 
     monkeypatch.setattr(Cluster, "call", noting)
+    return steps
+
+
+def test_a_large_value_waits_for_room(store, row, steps):
     for size in (1000, 1 << 20):
         store.transact(lambda tx, size=size: tx.put(row, "", os.urandom(size)))
     writing = [step for step in steps if step[0] in ("ask_room", "commit")]
     assert writing == [("commit", "OK"), ("ask_room", "OK"), ("commit", "OK")]
+
+
+def test_so_do_many_small_values_but_not_deletions(store, row, steps):
+    columns = [str(column) for column in range(4000)]
+    store.transact(lambda tx: [tx.put(row, column, b"small") for column in columns])
+    store.transact(lambda tx: [tx.delete(row, column) for column in columns])
+    writing = [step for step in steps if step[0] in ("ask_room", "commit")]
+    assert writing == [("ask_room", "OK"), ("commit", "OK"), ("commit", "OK")]
 
 
 def test_a_slow_function_keeps_its_turns_on_many_hot_keys(store, row):

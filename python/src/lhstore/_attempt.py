@@ -23,7 +23,9 @@ _PARALLEL_READS = 8
 #: With turns, so many failures on keys that it had already met are bad luck. More call for backing off too.
 _FREE_FAILURES = 2
 #: From this feature level on, a value that is so long waits for room before it is sent.
-_ROOM_LEVEL, _LARGE_VALUE_BYTES = 4, 1 << 20
+_ROOM_LEVEL, _LARGE_VALUE_BYTES, _MOST_ROOM_BYTES = 4, 1 << 20, 8 << 20
+# About what a lock takes on a node beside its key and value.
+_LOCK_BYTES = 320
 
 
 class Attempt:
@@ -215,17 +217,24 @@ class Attempt:
             order.ticket = turns.ticket
         keys = self._writes.primary_first(held, self._start)
         add = order.commit.writes.add
-        room = None
+        room = last_put = None
+        size = 0
         for key in keys:
             write = add()
             name = write.key
             name.row, name.column = key
             if (value := values.get(key)) is not None:
                 write.value = stored = pack(value)
+                last_put = name
+                size += len(stored)
                 if len(stored) >= _LARGE_VALUE_BYTES and not room:
                     room = {"key": name, "bytes": len(stored)}
+            size += _LOCK_BYTES + len(key[0]) + len(key[1])
             if key in held:
                 write.turn = True
+        if not room and last_put and size >= _LARGE_VALUE_BYTES:
+            # The last prewrite frees it. A commit that only deletes must not wait for a full disk.
+            room = {"key": last_put, "bytes": min(size, _MOST_ROOM_BYTES)}
         if room and self._cluster.feature_level >= _ROOM_LEVEL:
             asking = Request(timestamp=self._start, coordinate={"ask_room": room})
             await self._cluster.call(asking, self._generation, deadline)

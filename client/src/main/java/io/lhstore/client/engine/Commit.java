@@ -5,6 +5,7 @@ import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.Key;
 import io.lhstore.client.StoreException;
+import io.lhstore.protocol.Operation;
 import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.SweepMarks;
 import io.lhstore.protocol.wire.Request;
@@ -56,6 +57,7 @@ final class Commit {
     private @Nullable CompletableFuture<Request.Commit.Builder> early;
 
     private CompletableFuture<Void> cleanUp = CompletableFuture.completedFuture(null);
+    private @Nullable RoomRequest room;
     private long deadline;
     private int refused = -1;
     private LongSupplier latest = () -> Long.MAX_VALUE;
@@ -188,8 +190,20 @@ final class Commit {
     }
 
     /** Locks the first so many keys, and then takes the next step. Gives the result that some step comes to. */
-    @SuppressWarnings("FutureReturnValueIgnored")
     CompletableFuture<Long> lock(int keys, Runnable next) {
+        // A thin client has asked for itself, before it sent its commit.
+        boolean asks = shared || engine.featureLevel() >= Operation.ASK_ROOM.featureLevel();
+        room = asks ? RoomRequest.of(writes, start) : null;
+        if (room == null || shared) {
+            sendPrewrites(keys, next);
+        } else {
+            room.await(engine, deadline, () -> sendPrewrites(keys, next), failure -> rollBack(0, failure));
+        }
+        return result;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void sendPrewrites(int keys, Runnable next) {
         Batch prewrites = new Batch(engine.calls, keys, deadline, this::prewrite, this::judgePrewrite);
         engine.renewals.start(this);
         early = engine.featureLevel() >= 2 ? askOracle() : null;
@@ -200,7 +214,6 @@ final class Commit {
                 next.run();
             }
         });
-        return result;
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
@@ -339,6 +352,9 @@ final class Commit {
 
     /** The primary is always rolled back, so that its marker settles any lock that a late prewrite still makes. */
     private void rollBack(int sent, Throwable failure) {
+        if (room != null && room.index >= sent) {
+            room.giveUp(engine);
+        }
         int skipped = refused > 0 ? refused : sent;
         cleanUp(
                 skipped < sent ? sent - 1 : sent,

@@ -151,7 +151,10 @@ public final class EngineCoordinator implements Coordinator {
                                         start,
                                         order.getAskRoom().getBytes()),
                                 deadline)
-                        .thenApply(granted -> Response.newBuilder());
+                        // With no locks to give up, it waits for a node that is full of them.
+                        .thenApply(granted -> granted.getCode() == Code.CONFLICT
+                                ? refusal(Code.OVERLOADED, granted.getDetail())
+                                : Response.newBuilder());
             case RELEASE -> {
                 Turns.held(engine, order.getTicket(), keys(order.getRelease().getTurnsList()))
                         .releaseAll();

@@ -22,7 +22,7 @@ final class LargeCommits {
     private static final int WINDOW_BYTES = 24 << 20;
 
     /** About what a lock takes on a node beside its key and value. */
-    private static final int LOCK_BYTES = 320;
+    static final int LOCK_BYTES = 320;
 
     /** A commit that is slower than these allow may be waiting for a lost bucket, and holds up no others any more. */
     private static final int PATIENCE_MILLIS = 1000;

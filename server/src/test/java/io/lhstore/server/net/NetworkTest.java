@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.transport.Address;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.SocketException;
@@ -198,6 +200,37 @@ class NetworkTest {
                 caller.close();
             }
             await().until(() -> node.metric("network_unfinished_bytes") == 0);
+        }
+    }
+
+    @KnownIssue("clients that got no answer")
+    void aFrameThatFindsNoRoomIsRefusedWithAnAnswer() throws Exception {
+        byte[] whole = Caller.framed(MEGABYTE.toByteArray());
+        List<Caller> callers = new ArrayList<>();
+        int answered = 0;
+        try (Endpoint node = new Endpoint(null)) {
+            for (int i = 0; i < 60; i++) {
+                callers.add(new Caller(node.address).greet());
+                trySending(callers.getLast(), Arrays.copyOf(whole, whole.length / 2));
+                assertAnswers(node);
+            }
+            for (Caller caller : callers) {
+                try (caller) {
+                    trySending(caller, Arrays.copyOfRange(whole, whole.length / 2, whole.length));
+                    answered += caller.receive().getResponsesCount();
+                } catch (IOException e) {
+                    assertThat(node.metric("connections_refused_total")).isPositive();
+                }
+            }
+        }
+        assertThat(callers.size() - answered).as("clients that got no answer").isZero();
+    }
+
+    private static void trySending(Caller caller, byte[] bytes) throws IOException {
+        try {
+            caller.send(bytes);
+        } catch (SocketException e) {
+            assertThat(caller.isCutOff()).isTrue();
         }
     }
 
