@@ -24,7 +24,6 @@ record Backfill(String observer, String rowPrefix, String columnPrefix, long wri
         List<Backfill> running = jobs.stream()
                 .filter(job -> SweepPlans.isRunning(job)
                         || (!fresh
-                                && job.getSweep().getEnded() != 0
                                 && SweepPlans.wasUnderWay(job.getSweep(), snapshot)))
                 .map(ClusterJob::getSweep)
                 .filter(plan -> plan.getTask().getAction() == SweepTask.Action.BACKFILL
