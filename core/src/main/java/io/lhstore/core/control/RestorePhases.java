@@ -4,6 +4,7 @@ import io.lhstore.core.runtime.PeerContext.Question;
 import io.lhstore.protocol.Generations;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RangeSet;
 import io.lhstore.protocol.Restorations;
@@ -81,7 +82,9 @@ final class RestorePhases implements JobKind {
                 plan.addObservers(observer);
             }
         }
-        return null;
+        return catalog.observers().getObserversCount() + plan.getObserversCount() > Limits.OBSERVERS
+                ? "a cluster has at most " + Limits.OBSERVERS + " observers: drop some to make room for the backup's"
+                : null;
     }
 
     @Override
