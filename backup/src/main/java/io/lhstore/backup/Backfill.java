@@ -22,9 +22,8 @@ record Backfill(String observer, String rowPrefix, String columnPrefix, long wri
     /** @param jobs as they were before the snapshot if {@code fresh}, and otherwise at any later time */
     static List<Backfill> of(List<ClusterJob> jobs, int featureLevel, long snapshot, boolean fresh) {
         List<Backfill> running = jobs.stream()
-                .filter(job -> SweepPlans.isRunning(job)
-                        || (!fresh
-                                && SweepPlans.wasUnderWay(job.getSweep(), snapshot)))
+                .filter(job ->
+                        SweepPlans.isRunning(job) || (!fresh && SweepPlans.wasUnderWay(job.getSweep(), snapshot)))
                 .map(ClusterJob::getSweep)
                 .filter(plan -> plan.getTask().getAction() == SweepTask.Action.BACKFILL
                         && !plan.getTask().getDryRun()

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.SweepTask;
 import io.lhstore.protocol.wire.Table;
-import io.lhstore.protocol.wire.ClusterJob;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -27,6 +27,7 @@ public final class Deletions {
                 .map(job -> SweepPlan.newBuilder()
                         .setTask(ordered(job))
                         .setTimestamp(job.getSweep().getTimestamp())
+                        .addAllRefills(job.getSweep().getRefillsList())
                         .build())
                 .distinct()
                 .toList();

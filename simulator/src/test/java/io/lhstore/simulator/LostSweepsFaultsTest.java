@@ -197,10 +197,7 @@ class LostSweepsFaultsTest extends SweepScript {
         store("old", KEYS);
         long backup = timestamp();
         end(submit(task(Action.DELETE)));
-        ClusterJob restore = submit(ClusterJob.newBuilder()
-                .setAttended(true)
-                .setRestore(RestorePlan.newBuilder().setUrl("backup").setBackupTimestamp(backup)));
-        reach(restore, now -> now.getRestore().getPhase() == RestorePlan.Phase.LOADING);
+        ClusterJob restore = beginRestore(backup);
         load(restore, KEYS);
         List.of(leader(0), followers(0).getFirst(), followers(0).getLast()).forEach(Script::restartEmpty);
         order(JobOrder.newBuilder().setRound(restore.getRound()).setFinish(JobProgress.getDefaultInstance()));
@@ -211,6 +208,60 @@ class LostSweepsFaultsTest extends SweepScript {
         refill(Range.ALL, backup, KEYS);
 
         assertThat(values(KEYS)).containsOnly("old");
+    }
+
+    @Test
+    void aRestoreUndoesOnlyTheDeletionsAfterItsBackup() {
+        controlNodes = 3;
+        start(3, 1);
+        List<String> all = List.of("secret/", "site1/");
+        store("old", all);
+        long monday = timestamp();
+        end(submit(task(Action.DELETE).setRowPrefix(ByteString.copyFromUtf8("secret"))));
+        long tuesday = timestamp();
+        end(submit(task(Action.DELETE)));
+        finishRefill(beginRestore(tuesday), List.of("site1/"));
+        loseWithoutSurvivor();
+
+        refill(Range.ALL, monday, all);
+
+        assertThat(values(all)).containsExactly(ABSENT, "old");
+    }
+
+    @Test
+    void theRefilledKeysThatADeletionTookStayGoneThroughTheNextRecovery() {
+        controlNodes = 3;
+        start(5, 1);
+        store("old", KEYS);
+        long backup = timestamp();
+        loseWithoutSurvivor();
+        Hold<Request> starts = holdStarts();
+        ClusterJob deletion = submit(task(Action.DELETE));
+        reach(deletion, now -> now.getSweep().getStage() == SweepPlan.Stage.SWEEPING);
+        refill(Range.ALL, backup, KEYS);
+        List<Host> doomed = List.of(leader(0), followers(0).getLast());
+        List<Integer> ids = doomed.stream().map(this::id).toList();
+        Host survivor = followers(0).getFirst();
+        seconds(2);
+        survivor.crash();
+        starts.release();
+        end(deletion);
+        doomed.forEach(Host::destroy);
+        survivor.start();
+        starts = holdStarts();
+        new Rescuer(cluster).recover(ids);
+
+        assertThat(values(KEYS)).containsOnly(ABSENT);
+        Set<ByteString> deleted = new HashSet<>();
+        cluster.watchRows(change -> {
+            if (change instanceof RowChange.Version version && version.value() == null) {
+                deleted.add(version.key());
+            }
+        });
+        starts.release();
+        eventually(
+                "they leave the disks",
+                () -> KEYS.stream().map(Recorded::encode).allMatch(deleted::contains));
     }
 
     @KnownIssue("the deleted keys")
@@ -382,12 +433,21 @@ class LostSweepsFaultsTest extends SweepScript {
     }
 
     private ClusterJob beginRefill(Range range, long backup) {
+        return beginRestore(
+                backup,
+                KeyGap.newBuilder()
+                        .setFirst(range.first())
+                        .setLast(range.last())
+                        .build());
+    }
+
+    private ClusterJob beginRestore(long backup, KeyGap... ranges) {
         ClusterJob job = submit(ClusterJob.newBuilder()
                 .setAttended(true)
                 .setRestore(RestorePlan.newBuilder()
                         .setUrl("backup")
                         .setBackupTimestamp(backup)
-                        .addRanges(KeyGap.newBuilder().setFirst(range.first()).setLast(range.last()))));
+                        .addAllRanges(List.of(ranges))));
         reach(job, now -> now.getRestore().getPhase() == RestorePlan.Phase.LOADING);
         return job;
     }

@@ -16,7 +16,8 @@ class RestoredObserversTest extends Script {
         admin(AdminRequest.newBuilder()
                 .setDefineObserver(ObserverDefinition.newBuilder().setName("own")));
         JobOrder.Builder order = JobOrder.newBuilder();
-        var plan = order.getSubmitBuilder().setAttended(true).getRestoreBuilder().setUrl("backup");
+        var plan =
+                order.getSubmitBuilder().setAttended(true).getRestoreBuilder().setUrl("backup");
         for (int i = 0; i < Limits.OBSERVERS; i++) {
             plan.addObserversBuilder().setName("saved" + i);
         }

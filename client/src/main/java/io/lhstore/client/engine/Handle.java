@@ -32,8 +32,9 @@ record Handle(long cluster, long start, ByteString primary) {
 
     void requireCluster(KnownCluster asked) {
         if (asked.id() != cluster && !asked.isEarlier(cluster)) {
-            throw new IllegalArgumentException("the handle is from another cluster, from before a restore, or from after a"
-                    + " recovery that the nodes in reach have not heard of, so this cluster can't tell whether it committed");
+            throw new IllegalArgumentException(
+                    "the handle is from another cluster, from before a restore, or from after a"
+                            + " recovery that the nodes in reach have not heard of, so this cluster can't tell whether it committed");
         }
     }
 

@@ -77,18 +77,21 @@ final class LostDeletions {
         }
     }
 
-    /** All the keys of a backup were written before this, also if a whole restore has brought others since. */
-    private long writtenBy(long backup) {
-        return Math.max(backup, Restorations.horizon(all().toList()));
+    /** Whether it began after that backup, and no whole restore has set the cluster back to before its end. */
+    private boolean holdsFor(SweepPlan deletion, long backup) {
+        return deletion.getTimestamp() > backup
+                && all().filter(Restorations::hasOpenedWhole)
+                        .map(ClusterJob::getRestore)
+                        .noneMatch(restore -> restore.getBackupTimestamp() < SweepPlans.end(deletion)
+                                && deletion.getTimestamp() <= restore.getTimestamp());
     }
 
     /** One that still runs deletes the refilled keys itself, so that observers hear of it. */
     private List<SweepTask> since(long backup) {
-        long written = writtenBy(backup);
         return Deletions.standing(all().toList())
                 .filter(job ->
                         job.getState() == State.DONE || job.getSweep().getTask().getAgain())
-                .filter(job -> job.getSweep().getTimestamp() > written)
+                .filter(job -> holdsFor(job.getSweep(), backup))
                 .map(Deletions::ordered)
                 .distinct()
                 .toList();
@@ -104,7 +107,7 @@ final class LostDeletions {
                     && (task.getAction() == Action.BACKFILL
                             || (task.getAction() == Action.DELETE
                                     && !task.getAgain()
-                                    && sweep.getTimestamp() > writtenBy(refill.getBackupTimestamp())))) {
+                                    && holdsFor(sweep, refill.getBackupTimestamp())))) {
                 job.getSweepBuilder().addRefills(refill.getTimestamp());
                 jobs.startOver(job, "a refill brings back keys that are older than it");
             }

@@ -40,7 +40,8 @@ final class Sweeping {
                 ? NONE_HIDDEN
                 : version -> version.value() != null
                         && deletions.stream()
-                                .anyMatch(deletion -> version.commit() < deletion.getTimestamp()
+                                .anyMatch(deletion -> (version.commit() < deletion.getTimestamp()
+                                                || deletion.getRefillsList().contains(version.commit()))
                                         && SweepPlans.takes(deletion.getTask(), version.key()));
     }
 
