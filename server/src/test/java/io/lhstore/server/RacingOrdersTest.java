@@ -2,6 +2,8 @@ package io.lhstore.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.client.Key;
+import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Holds;
 import io.lhstore.client.admin.Sweep;
@@ -16,6 +18,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -65,6 +68,32 @@ class RacingOrdersTest {
                 assertThat(appliedAt(node)).isEqualTo(defined());
             }
             drop.join();
+        }
+    }
+
+    @Test
+    void aDropThatADefinitionFollowsReturnsOnlyOnceTheBacklogIsGone() throws InterruptedException {
+        store.observers().define("links", "content");
+        for (int round = 0; round < 3; round++) {
+            store.transact(tx -> {
+                IntStream.range(0, 30).forEach(row -> tx.put(Key.of("page" + row, "content"), new byte[0]));
+                return 0;
+            });
+            // No commit is left to finish after the drop.
+            try (Snapshot snapshot = store.snapshot()) {
+                assertThat(store.observers().pending(snapshot)).hasSize(30);
+            }
+            var left = CompletableFuture.supplyAsync(() -> {
+                rival.observers().drop("links");
+                return rival.observers().backlog("links");
+            });
+            while (defined().getObserversCount() > 0) {
+                Thread.sleep(1);
+            }
+
+            store.observers().define("links", "content");
+
+            assertThat(left.join()).isZero();
         }
     }
 

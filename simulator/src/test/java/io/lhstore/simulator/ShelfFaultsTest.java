@@ -36,6 +36,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backlogs that are many times their memory. */
 class ShelfFaultsTest extends Script {
@@ -303,6 +305,98 @@ class ShelfFaultsTest extends Script {
         assertThat(survey()).extracting(BucketBacklog::getObserversCount).contains(0, 1);
         assertThat(isRefused(hold())).isTrue();
         table.release();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"c", "other"})
+    void aBucketThatHearsOfADropAndARedefinitionAtOnceAppliesBoth(String prefix) {
+        controlNodes = 3;
+        start(3, 3);
+        define("c");
+        List<ByteString> all = writeRows("row", 60);
+        long before = hold();
+        Hold<PeerMessage> table = dropUnheardByTheFirstBucket();
+        long dropping = hold();
+        defineUnheard(prefix);
+        long redefining = hold();
+        assertThat(isRefused(redefining)).isTrue();
+        table.release();
+        seconds(3);
+
+        assertThat(Backlogs.isEmpty(survey())).isTrue();
+        assertThat(listed(Range.ALL, timestamp())).isEmpty();
+        assertThat(savedAt(timestamp())).containsExactly(definition(prefix));
+        assertThat(listed(Range.ALL, before)).containsExactlyInAnyOrderElementsOf(all);
+        assertThat(savedAt(before)).containsExactly(definition("c"));
+        assertThat(isRefused(before)).isFalse();
+        for (long torn : List.of(dropping, redefining)) {
+            assertThat(isRefused(torn)).isTrue();
+            assertThat(savedAt(torn)).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSnapshotWithTwoObserversOfOneNameIsTornWhicheverAnswersFirst(boolean lateOne) {
+        controlNodes = 3;
+        start(3, 3);
+        define("c");
+        writeRows("row", 12);
+        Hold<PeerMessage> table = dropUnheardByTheFirstBucket();
+        defineUnheard("c");
+        long snapshot = hold();
+
+        Hold<Request> others = hold(
+                Request.class, request -> request.hasAskBacklog() && (Keys.position(request.getKey()) != 0) == lateOne);
+        CompletableFuture<List<ObserverDefinition>> saved =
+                on(someone, () -> Backlogs.observersAt(someone.engine, snapshot));
+        seconds(1);
+        others.release();
+        assertThat(await(saved)).isEmpty();
+        table.release();
+    }
+
+    @Test
+    void aTriggerThatComesRightAfterARedefinitionIsForTheNewObserver() {
+        // A leader looks at the definitions that often.
+        settings = settings.with(Setting.LOCK_PATIENCE_MILLIS, 700);
+        controlNodes = 3;
+        start(3, 3);
+        define("c");
+        writeRows("old", 12);
+        Hold<PeerMessage> table = dropUnheardByTheFirstBucket();
+        defineUnheard("c");
+        ByteString key = Recorded.encode(keyIn(0, 3, "row"));
+        Txn txn = someone.engine.begin();
+        Writes trigger = new Writes();
+        trigger.delete(Notices.trigger(NAME, key, await(on(someone, txn::start))));
+        long version = leader(1).inspect().getTableVersion();
+        table.release();
+        eventually("it has the table", () -> leader(0).inspect().getTableVersion() >= version);
+        await(on(someone, () -> txn.commit(trigger)));
+        seconds(3);
+
+        assertThat(listed(Range.ALL, timestamp())).containsExactly(Notices.notice(NAME, key));
+    }
+
+    private Hold<PeerMessage> dropUnheardByTheFirstBucket() {
+        Hold<PeerMessage> table =
+                hold(PeerMessage.class, PeerMessage::hasDirective).to(leader(0).port());
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setDropObserver(NAME)));
+        seconds(1);
+        assertThat(survey()).extracting(BucketBacklog::getObserversCount).contains(0, 1);
+        return table;
+    }
+
+    /** When the first bucket hears again, it gets only the newest definitions. */
+    private void defineUnheard(String prefix) {
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setDefineObserver(definition(prefix))));
+        seconds(2);
+        assertThat(survey()).extracting(BucketBacklog::getVersion).containsOnly(1L, 3L);
+    }
+
+    private List<ObserverDefinition> savedAt(long snapshot) {
+        return await(on(someone, () -> Backlogs.observersAt(someone.engine, snapshot)));
     }
 
     private boolean isRefused(long snapshot) {

@@ -119,7 +119,7 @@ public final class ClusterObservers implements Observers {
                 "not every bucket has dropped the observer " + name);
     }
 
-    /** Returns once every bucket follows the order, or another client's has undone it. */
+    /** Returns once every bucket follows the order, or another client's that has undone it. */
     private void change(
             AdminRequest order,
             Predicate<List<ObserverDefinition>> stands,
@@ -135,9 +135,10 @@ public final class ClusterObservers implements Observers {
                 return false;
             }
             return confirmed()
-                    .map(ObserverSet::getObserversList)
-                    .filter(stands.negate())
-                    .isPresent();
+                            .map(ObserverSet::getObserversList)
+                            .filter(stands.negate())
+                            .isPresent()
+                    && allFollow(ordered, survey -> true);
         });
     }
 

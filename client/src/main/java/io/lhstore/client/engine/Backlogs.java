@@ -11,6 +11,7 @@ import io.lhstore.protocol.wire.AskBacklog;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.NoticeList;
 import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
@@ -100,30 +101,46 @@ public final class Backlogs {
     /** A bucket follows a drop only once the control group has confirmed it. */
     private static CompletableFuture<Boolean> mayBeTorn(Engine engine, BucketBacklog witness) {
         List<ObserverDefinition> seen = inSnapshot(witness);
-        if (seen.isEmpty() || witness.getDroppedSinceCount() + witness.getDefinedSinceCount() > 0) {
+        if (seen.isEmpty() || witness.getDroppedSinceCount() + witness.getDefinedSinceCount() + witness.getRedefinedCount() > 0) {
             return CompletableFuture.completedFuture(!seen.isEmpty());
         }
         return new Orders(engine, CONFIRMING_MILLIS)
                 .header()
                 .handle((table, failure) -> failure != null
                         || (table.getVersion() != 0
-                                && !table.getObservers().getObserversList().containsAll(seen)));
+                                && !seen.stream().allMatch(observer -> isStillIn(table.getObservers(), observer, witness))));
+    }
+
+    private static boolean isStillIn(ObserverSet now, ObserverDefinition observer, BucketBacklog witness) {
+        return now.getObserversList().contains(observer)
+                && now.getBirthsOrDefault(observer.getName(), 0) == birth(witness, observer.getName());
+    }
+
+    private static long birth(BucketBacklog bucket, String observer) {
+        return bucket.getInSnapshot().getBirthsOrDefault(observer, 0);
     }
 
     /**
      * The observers that were being dropped at that snapshot: some buckets have their notifications in it, and others had
-     * given them up.
+     * given them up, or had the next observer of that name already.
      */
     private static CompletableFuture<Set<String>> tornAt(Engine engine, long snapshot) {
         return ofAll(engine, snapshot).thenApply(all -> {
             // For each name that a bucket had, the oldest definitions that such a bucket has now.
             Map<String, Long> had = new TreeMap<>();
             Set<String> dropped = new TreeSet<>();
+            Map<String, Long> births = new TreeMap<>();
+            Set<String> torn = new TreeSet<>();
             for (BucketBacklog bucket : all) {
-                namesAt(bucket).forEach(name -> had.merge(name, bucket.getVersion(), Math::min));
+                for (String name : namesAt(bucket)) {
+                    had.merge(name, bucket.getVersion(), Math::min);
+                    long birth = birth(bucket, name);
+                    if (births.computeIfAbsent(name, first -> birth) != birth) {
+                        torn.add(name);
+                    }
+                }
                 dropped.addAll(bucket.getDroppedSinceList());
             }
-            Set<String> torn = new TreeSet<>();
             for (BucketBacklog bucket : all) {
                 List<String> own = namesAt(bucket);
                 had.forEach((name, version) -> {

@@ -91,6 +91,13 @@ public final class ObserverHistory {
         return first.values();
     }
 
+    public boolean hasDropBefore(long snapshot, String observer) {
+        return changes.stream()
+                .anyMatch(change -> change.getDropped()
+                        && change.getTimestamp() < snapshot
+                        && change.getDefinition().getName().equals(observer));
+    }
+
     List<Change> dropsAfter(long timestamp) {
         return changes.stream()
                 .filter(change -> change.getDropped() && change.getTimestamp() > timestamp)
@@ -98,14 +105,8 @@ public final class ObserverHistory {
     }
 
     /** @param serial above those of all rows so far, and below those of all later ones */
-    void add(ObserverDefinition observer, boolean dropped, boolean leftovers, long serial) {
-        changes.add(Change.newBuilder()
-                .setDefinition(observer)
-                .setDropped(dropped)
-                .setLeftovers(leftovers)
-                .setSerial(serial)
-                .setTimestamp(UNSTAMPED)
-                .build());
+    void add(Change.Builder change, long serial) {
+        changes.add(change.setSerial(serial).setTimestamp(UNSTAMPED).build());
         review();
     }
 

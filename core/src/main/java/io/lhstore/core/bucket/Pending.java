@@ -3,6 +3,7 @@ package io.lhstore.core.bucket;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.runtime.SharedRows;
+import io.lhstore.protocol.Generations;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -303,11 +305,15 @@ public final class Pending implements BucketListener {
     }
 
     void define(ObserverSet newer) {
-        List<ObserverDefinition> older = observers.getObserversList();
+        ObserverSet older = observers;
+        Set<String> kept = newer.getObserversList().stream()
+                .filter(observer -> !isSuccessor(observer, newer, older))
+                .map(ObserverDefinition::getName)
+                .collect(Collectors.toSet());
         observers = newer;
-        runs.keySet().removeIf(observer -> !isDefined(observer));
-        searched.removeIf(observer -> !isDefined(observer));
-        for (Notification dropped : removeAll(notification -> !isDefined(notification.observer()))) {
+        runs.keySet().retainAll(kept);
+        searched.retainAll(kept);
+        for (Notification dropped : removeAll(notification -> !kept.contains(notification.observer()))) {
             if (dropped.isPage()) {
                 rows.change(new RowChange.Version(dropped.notice(), dropped.last, dropped.last + 1, null));
             } else if (shelf.isInUse()) {
@@ -315,14 +321,28 @@ public final class Pending implements BucketListener {
             }
         }
         if (shelf.isInUse()) {
-            older.stream().filter(observer -> !isDefined(observer.getName())).forEach(shelf::dropped);
+            older.getObserversList().stream()
+                    .filter(observer -> !kept.contains(observer.getName()))
+                    .forEach(observer -> shelf.dropped(observer, older.getBirthsOrDefault(observer.getName(), 0)));
             newer.getObserversList().stream()
-                    .filter(observer -> !older.contains(observer))
+                    .filter(observer -> !kept.contains(observer.getName())
+                            || !older.getObserversList().contains(observer))
                     .forEach(shelf::defined);
         }
         if (watcher != null) {
             watcher.defined();
         }
+    }
+
+    /**
+     * Whether it is new since the older set, so that any observer of its name in that was dropped in between. But a
+     * recovery of the control group may have forgotten one that nobody dropped, and the same definition brings that back.
+     */
+    private static boolean isSuccessor(ObserverDefinition observer, ObserverSet newer, ObserverSet older) {
+        long birth = newer.getBirthsOrDefault(observer.getName(), 0);
+        return birth > older.getVersion()
+                && !(Generations.isReplaced(older.getVersion(), birth)
+                        && older.getObserversList().contains(observer));
     }
 
     /** Moves these out of memory. Those that a run has locked or cleared since the leader chose them are left out. */

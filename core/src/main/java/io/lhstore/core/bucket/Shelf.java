@@ -195,12 +195,12 @@ public final class Shelf {
     }
 
     void defined(ObserverDefinition observer) {
-        history.add(observer, false, false, ++serial);
+        history.add(ShelfState.Change.newBuilder().setDefinition(observer), ++serial);
     }
 
     /** Its rows stay until the leader's survey discards them. */
-    void dropped(ObserverDefinition observer) {
-        history.add(observer, true, stocks.remove(observer.getName()) != null, ++serial);
+    void dropped(ObserverDefinition observer, long birth) {
+        history.add(ShelfState.Change.newBuilder().setDefinition(observer).setDropped(true).setBirth(birth).setLeftovers(stocks.remove(observer.getName()) != null), ++serial);
     }
 
     void discard(Shelved row) {

@@ -10,10 +10,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The observers as they will be in the next change of the table. */
 final class ObserverCatalog {
+    private static final int BIRTHS_LEVEL = 4;
+
+    private final boolean recordsBirths;
     private ObserverSet observers;
 
     ObserverCatalog(Layout layout) {
         observers = layout.observers();
+        recordsBirths = layout.featureLevel() >= BIRTHS_LEVEL;
     }
 
     ObserverSet observers() {
@@ -25,9 +29,11 @@ final class ObserverCatalog {
     String define(ObserverDefinition wanted) {
         String objection = objection(wanted);
         if (objection == null && !has(wanted.getName())) {
-            List<ObserverDefinition> all = without(wanted.getName());
-            all.add(wanted);
-            replace(all);
+            ObserverSet.Builder next = next().addObservers(wanted);
+            if (recordsBirths) {
+                next.putBirths(wanted.getName(), next.getVersion());
+            }
+            observers = next.build();
         }
         return objection;
     }
@@ -52,7 +58,7 @@ final class ObserverCatalog {
     void drop(String name) {
         List<ObserverDefinition> rest = without(name);
         if (rest.size() < observers.getObserversCount()) {
-            replace(rest);
+            observers = next().clearObservers().addAllObservers(rest).removeBirths(name).build();
         }
     }
 
@@ -62,10 +68,7 @@ final class ObserverCatalog {
         return rest;
     }
 
-    private void replace(List<ObserverDefinition> all) {
-        observers = ObserverSet.newBuilder()
-                .setVersion(observers.getVersion() + 1)
-                .addAllObservers(all)
-                .build();
+    private ObserverSet.Builder next() {
+        return observers.toBuilder().setVersion(observers.getVersion() + 1);
     }
 }

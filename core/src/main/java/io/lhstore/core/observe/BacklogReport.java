@@ -64,10 +64,16 @@ final class BacklogReport {
             }
             backlog.getInSnapshotBuilder()
                     .setVersion(pending.observers().getVersion())
-                    .addAllObservers(then);
+                    .addAllObservers(then)
+                    .putAllBirths(pending.observers().getBirthsMap());
+            then.stream()
+                    .map(ObserverDefinition::getName)
+                    .filter(name -> shelf.history().hasDropBefore(snapshot, name))
+                    .forEach(backlog::addRedefined);
             for (ShelfState.Change change : shelf.history().firstChangesSince(snapshot)) {
                 if (change.getDropped()) {
                     backlog.addDroppedSince(change.getDefinition().getName());
+                    backlog.getInSnapshotBuilder().putBirths(change.getDefinition().getName(), change.getBirth());
                 } else {
                     backlog.addDefinedSince(change.getDefinition().getName());
                 }

@@ -131,6 +131,10 @@ public final class BucketJobs implements Pending.Watcher {
             return false;
         }
         if (Notices.isTrigger(key)) {
+            // It may be a backfill's, for an observer that is about to take the place of one of its name here.
+            if (tenure.context().layout.observers().getBirthsOrDefault(Notices.observer(key), 0) > proposedVersion) {
+                followDefinitions();
+            }
             if (!pending.isDefined(Notices.observer(key))) {
                 prewrite.reply(Code.INVALID, "no observer is named " + Notices.observer(key) + ": define it first");
             }
