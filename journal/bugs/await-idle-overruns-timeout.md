@@ -1,13 +1,13 @@
-# `awaitIdle` overruns its timeout (open)
+# `awaitIdle` overran its timeout
 
 **Found by** a model tester, on real processes, during work on 0.4.0.
 
 **How it showed.** With two of three nodes down, `awaitIdle` with 2 s threw after 30 s.
 
-**Cause.** Its calls have the store's timeout.
+**Cause.** Its calls had the store's timeout.
 
-**Fix.** None has been tried, for lack of time.
+**Fix.** They have the time that is left, but at least a second, so that a timeout of zero still finds an idle cluster. The Python client has no such call.
 
-**Test.** `known-issues/observers/await-idle-overruns-timeout.sh`, expected to fail.
+**Test.** `AwaitIdleTest` timed out without the fix. In the tester's script, it now throws after 2.03 s.
 
 **Cost.** None.

@@ -41,6 +41,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,9 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterObservers implements Observers {
     private static final int SHORTEST_PAUSE_MILLIS = 20;
     private static final int FAILURES_NAMED = 20;
+
+    /** So that even a timeout of zero finds that a cluster is idle. */
+    private static final int SHORTEST_SURVEY_MILLIS = 1000;
 
     private final Lanes lanes;
     private final Driver driver;
@@ -189,9 +193,15 @@ public final class ClusterObservers implements Observers {
 
     @Override
     public void awaitIdle(Duration timeout) {
-        await(TimeUnit.MILLISECONDS.convert(timeout), "observers still have work: see `lhstore observers`", () -> {
-            List<BucketBacklog> first = survey();
-            return Backlogs.isEmpty(first) && Backlogs.wasIdleBetween(first, survey());
+        long millis = Math.max(0, TimeUnit.MILLISECONDS.convert(timeout));
+        long began = System.nanoTime();
+        Supplier<List<BucketBacklog>> survey = () -> {
+            long left = millis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began);
+            return driver.await(engine -> Backlogs.ofAllWithin(engine, Math.max(left, SHORTEST_SURVEY_MILLIS)));
+        };
+        await(millis, "observers still have work: see `lhstore observers`", () -> {
+            List<BucketBacklog> first = survey.get();
+            return Backlogs.isEmpty(first) && Backlogs.wasIdleBetween(first, survey.get());
         });
     }
 

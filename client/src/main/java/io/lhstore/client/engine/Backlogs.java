@@ -33,15 +33,20 @@ public final class Backlogs {
 
     /** The answers of buckets that together cover the whole file once, whatever splits meanwhile. */
     public static CompletableFuture<List<BucketBacklog>> ofAll(Engine engine) {
-        return ofAll(engine, 0);
+        return ofAll(engine, 0, Long.MAX_VALUE);
     }
 
-    private static CompletableFuture<List<BucketBacklog>> ofAll(Engine engine, long snapshot) {
+    /** The same, but it gives up after that time if the store's timeout is longer. */
+    public static CompletableFuture<List<BucketBacklog>> ofAllWithin(Engine engine, long millis) {
+        return ofAll(engine, 0, engine.timers.now() + Math.min(millis, Long.MAX_VALUE / 2));
+    }
+
+    private static CompletableFuture<List<BucketBacklog>> ofAll(Engine engine, long snapshot, long end) {
         int image = engine.layout().buckets();
         List<Range> ranges = IntStream.range(0, image)
                 .mapToObj(bucket -> Range.of(bucket, Lh.bucketLevel(bucket, image)))
                 .toList();
-        return ask(engine, ranges, snapshot, new ArrayList<>());
+        return ask(engine, ranges, snapshot, end, new ArrayList<>());
     }
 
     /** A page of the notices that were pending in the snapshot, from that key or a position's start on. */
@@ -125,7 +130,7 @@ public final class Backlogs {
      * given them up, or had the next observer of that name already.
      */
     private static CompletableFuture<Set<String>> tornAt(Engine engine, long snapshot) {
-        return ofAll(engine, snapshot).thenApply(all -> {
+        return ofAll(engine, snapshot, Long.MAX_VALUE).thenApply(all -> {
             // For each name that a bucket had, the oldest definitions that such a bucket has now.
             Map<String, Long> had = new TreeMap<>();
             Set<String> dropped = new TreeSet<>();
@@ -212,7 +217,7 @@ public final class Backlogs {
     }
 
     private static CompletableFuture<List<BucketBacklog>> ask(
-            Engine engine, List<Range> ranges, long snapshot, List<BucketBacklog> answers) {
+            Engine engine, List<Range> ranges, long snapshot, long end, List<BucketBacklog> answers) {
         List<Range> splitOff = new ArrayList<>();
         Batch.Judge judge = (index, response) -> {
             StoreException failure = failure(response);
@@ -229,13 +234,13 @@ public final class Backlogs {
         return new Batch(
                         engine.calls,
                         ranges.size(),
-                        engine.deadline(),
+                        Math.min(engine.deadline(), end),
                         i -> request(ranges.get(i).first(), snapshot),
                         judge)
                 .run()
                 .thenCompose(done -> splitOff.isEmpty()
                         ? CompletableFuture.completedFuture(answers)
-                        : ask(engine, splitOff, snapshot, answers));
+                        : ask(engine, splitOff, snapshot, end, answers));
     }
 
     /** What a bucket gave away in the split after which it ended there. */
