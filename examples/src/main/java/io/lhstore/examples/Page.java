@@ -23,6 +23,12 @@ final class Page {
 
     private static final int LONGEST_ANCHOR = 200;
 
+    /** A page's links fit one value, and one transaction can replace them all. That is about 30,000 short ones. */
+    private static final int LINKS_BYTES = 7_000_000;
+
+    /** What a link counts beyond its two URLs and its anchor. */
+    private static final int BYTES_PER_LINK = 150;
+
     private Page() {}
 
     static String hash(byte[] html) {
@@ -33,10 +39,11 @@ final class Page {
         }
     }
 
-    /** The text of the first link to each other page. The parser finds the page's encoding by itself. */
+    /** The text of the first link to each other page, as far as they fit. The parser finds the page's encoding by itself. */
     static Map<String, String> links(String url, byte[] html) {
         Map<String, String> links = new TreeMap<>();
         Set<String> seen = new HashSet<>();
+        long room = LINKS_BYTES;
         try {
             for (Element link :
                     Jsoup.parse(new ByteArrayInputStream(html), null, url).getElementsByTag("a")) {
@@ -44,7 +51,12 @@ final class Page {
                 String href = withoutFragment(link.attr("href"));
                 String target = !href.isEmpty() && seen.add(href) ? whole(withoutFragment(link.absUrl("href"))) : "";
                 if (target.startsWith("http") && target.length() <= LONGEST_URL && !target.equals(url)) {
-                    links.computeIfAbsent(target, unused -> shortened(whole(link.text())));
+                    String anchor = shortened(whole(link.text()));
+                    room -= links.containsKey(target) ? 0 : BYTES_PER_LINK + (url + target + anchor).getBytes(UTF_8).length;
+                    if (room < 0) {
+                        break;
+                    }
+                    links.putIfAbsent(target, anchor);
                 }
             }
         } catch (IOException e) {
