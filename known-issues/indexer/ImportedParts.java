@@ -26,6 +26,7 @@ public class ImportedParts {
                 System.out.println("filled");
             } else if (args[0].equals("work")) {
                 counts.run(4);
+                store.observers().awaitIdle(Duration.ofSeconds(30));
                 System.out.println("working");
                 Thread.sleep(Long.MAX_VALUE);
             } else {

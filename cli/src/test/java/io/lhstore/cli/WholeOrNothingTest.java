@@ -124,6 +124,32 @@ class WholeOrNothingTest {
     }
 
     @Test
+    void aWorkerFoldsNothingIntoNumbersThatALaterFileOverwrites() throws InterruptedException {
+        Combiner sums = combiner("parts");
+        Key hub = Key.of("parts hub");
+        write(tx -> tx.put(hub, "10".getBytes(UTF_8)));
+        write(tx -> sums.add(tx, hub, 1));
+        cli.run("export", "additions.jsonl", "--row-prefix", "combiner:parts:").ok();
+        cli.run("export", "numbers.jsonl", "--row-prefix", "parts hub").ok();
+
+        try (var worker = sums.run(4)) {
+            store.observers().awaitIdle(Duration.ofMinutes(2));
+            write(tx -> tx.delete(hub));
+            while (store.observers().status().getFirst().workers() == 0) {
+                Thread.sleep(10);
+            }
+            cli.run("import", "additions.jsonl").fails(2, "line 1", "combiner parts", "Stop them");
+            store.observers().awaitIdle(Duration.ofMinutes(2));
+            assertThat(count(sums, hub)).isZero();
+        }
+        cli.run("import", "additions.jsonl").ok();
+        cli.run("import", "numbers.jsonl").ok();
+        fold(sums);
+
+        assertThat(count(sums, hub)).isEqualTo(11);
+    }
+
+    @Test
     void aRefusedAdditionAddsNothing() {
         Combiner sums = combiner("refused");
         Map<Key, Long> ones = new HashMap<>();

@@ -52,7 +52,9 @@ final class Page {
                 String target = !href.isEmpty() && seen.add(href) ? whole(withoutFragment(link.absUrl("href"))) : "";
                 if (target.startsWith("http") && target.length() <= LONGEST_URL && !target.equals(url)) {
                     String anchor = shortened(whole(link.text()));
-                    room -= links.containsKey(target) ? 0 : BYTES_PER_LINK + (url + target + anchor).getBytes(UTF_8).length;
+                    room -= links.containsKey(target)
+                            ? 0
+                            : BYTES_PER_LINK + (url + target + anchor).getBytes(UTF_8).length;
                     if (room < 0) {
                         break;
                     }

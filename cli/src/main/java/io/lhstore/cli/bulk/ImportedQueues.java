@@ -1,27 +1,59 @@
 package io.lhstore.cli.bulk;
 
+import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.Key;
 import io.lhstore.client.Observers;
 import io.lhstore.client.Store;
 import io.lhstore.protocol.CombinerQueues;
+import io.lhstore.protocol.Limits;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 
 /** The combiners' queues that an import has written to. Their additions are folded only after a notification. */
 final class ImportedQueues {
+    /** A worker that has ended is counted for most of this time. */
+    private static final Duration PATIENCE = Duration.ofMillis(5L * Limits.ENLIST_MILLIS);
+
+    private static final Duration PAUSE = Duration.ofMillis(500);
+
+    private final Store store;
     private final Map<String, Set<Key>> byCombiner = new HashMap<>();
 
-    void note(Key key) {
+    ImportedQueues(Store store) {
+        this.store = store;
+    }
+
+    /** Before the key is written. A worker would fold a queue into numbers that a later file may overwrite. */
+    void admit(Key key) {
         String combiner = CombinerQueues.ownerOf(key.row());
-        if (combiner != null) {
-            byCombiner.computeIfAbsent(combiner, _ -> new HashSet<>()).add(Key.of(key.row()));
+        if (combiner == null) {
+            return;
+        }
+        if (!byCombiner.containsKey(combiner)) {
+            requireNoWorkers(combiner);
+        }
+        byCombiner.computeIfAbsent(combiner, _ -> new HashSet<>()).add(Key.of(key.row()));
+    }
+
+    private void requireNoWorkers(String combiner) {
+        long began = System.nanoTime();
+        while (store.observers().status().stream()
+                .anyMatch(observer -> observer.definition().name().equals(combiner) && observer.workers() > 0)) {
+            if (System.nanoTime() - began > PATIENCE.toNanos()) {
+                throw new BadInputException("it has additions for the combiner " + combiner
+                        + ", whose workers would add them to numbers that are yet to be imported."
+                        + " Stop them, import this file again, and start them after the last file");
+            }
+            LockSupport.parkNanos(PAUSE.toNanos());
         }
     }
 
     /** After the last commit, so that no imported number overwrites a fold. One that is defined later looks by itself. */
-    void notifyCombiners(Store store) {
+    void notifyCombiners() {
         if (byCombiner.isEmpty()) {
             return;
         }

@@ -35,18 +35,18 @@ public final class JsonLines {
         try (JsonLinesReader reader = new JsonLinesReader(in);
                 Loader loader = new Loader(store, progress)) {
             BadInputException badLine = null;
-            ImportedQueues queues = new ImportedQueues();
+            ImportedQueues queues = new ImportedQueues(store);
             try {
                 try {
                     for (Cell cell; (cell = reader.next()) != null; ) {
+                        queues.admit(cell.key());
                         loader.add(cell, reader.line());
-                        queues.note(cell.key());
                     }
                 } catch (BadInputException e) {
                     badLine = e;
                 }
                 loader.finish();
-                queues.notifyCombiners(store);
+                queues.notifyCombiners();
             } catch (IOException | RuntimeException e) {
                 throw new UnfinishedException(
                         "everything before line %d was imported, and lines from there to %d may have been;"

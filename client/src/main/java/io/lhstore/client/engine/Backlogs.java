@@ -106,14 +106,16 @@ public final class Backlogs {
     /** A bucket follows a drop only once the control group has confirmed it. */
     private static CompletableFuture<Boolean> mayBeTorn(Engine engine, BucketBacklog witness) {
         List<ObserverDefinition> seen = inSnapshot(witness);
-        if (seen.isEmpty() || witness.getDroppedSinceCount() + witness.getDefinedSinceCount() + witness.getRedefinedCount() > 0) {
+        if (seen.isEmpty()
+                || witness.getDroppedSinceCount() + witness.getDefinedSinceCount() + witness.getRedefinedCount() > 0) {
             return CompletableFuture.completedFuture(!seen.isEmpty());
         }
         return new Orders(engine, CONFIRMING_MILLIS)
                 .header()
                 .handle((table, failure) -> failure != null
                         || (table.getVersion() != 0
-                                && !seen.stream().allMatch(observer -> isStillIn(table.getObservers(), observer, witness))));
+                                && !seen.stream()
+                                        .allMatch(observer -> isStillIn(table.getObservers(), observer, witness))));
     }
 
     private static boolean isStillIn(ObserverSet now, ObserverDefinition observer, BucketBacklog witness) {

@@ -200,7 +200,13 @@ public final class Shelf {
 
     /** Its rows stay until the leader's survey discards them. */
     void dropped(ObserverDefinition observer, long birth) {
-        history.add(ShelfState.Change.newBuilder().setDefinition(observer).setDropped(true).setBirth(birth).setLeftovers(stocks.remove(observer.getName()) != null), ++serial);
+        history.add(
+                ShelfState.Change.newBuilder()
+                        .setDefinition(observer)
+                        .setDropped(true)
+                        .setBirth(birth)
+                        .setLeftovers(stocks.remove(observer.getName()) != null),
+                ++serial);
     }
 
     void discard(Shelved row) {

@@ -58,7 +58,10 @@ final class ObserverCatalog {
     void drop(String name) {
         List<ObserverDefinition> rest = without(name);
         if (rest.size() < observers.getObserversCount()) {
-            observers = next().clearObservers().addAllObservers(rest).removeBirths(name).build();
+            observers = next().clearObservers()
+                    .addAllObservers(rest)
+                    .removeBirths(name)
+                    .build();
         }
     }
 

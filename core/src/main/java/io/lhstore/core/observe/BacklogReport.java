@@ -73,7 +73,8 @@ final class BacklogReport {
             for (ShelfState.Change change : shelf.history().firstChangesSince(snapshot)) {
                 if (change.getDropped()) {
                     backlog.addDroppedSince(change.getDefinition().getName());
-                    backlog.getInSnapshotBuilder().putBirths(change.getDefinition().getName(), change.getBirth());
+                    backlog.getInSnapshotBuilder()
+                            .putBirths(change.getDefinition().getName(), change.getBirth());
                 } else {
                     backlog.addDefinedSince(change.getDefinition().getName());
                 }
