@@ -98,6 +98,26 @@ class NumbersAndClocksTest extends Script {
         assertThat(send(getAt("a/", then)).getCode()).isEqualTo(Response.Code.TOO_OLD);
     }
 
+    @Test
+    void norDoesItWhileOnlyOneOtherNodeIsUp() {
+        retentionMillis = 60_000;
+        start(3, 1);
+        put("a/", "old");
+        long then = timestamp();
+        put("a/", "new");
+        Host oracle = leader(Groups.ORACLE);
+        Host down = followers(Groups.ORACLE).getFirst();
+        down.crash();
+        oracle.clock().setRate(200);
+        seconds(50);
+        oracle.clock().setRate(100);
+
+        assertThat(send(getAt("a/", then)).getCode()).isEqualTo(Response.Code.OK);
+        down.start();
+        seconds(40);
+        assertThat(send(getAt("a/", then)).getCode()).isEqualTo(Response.Code.TOO_OLD);
+    }
+
     private void hold(long timestamp, long millis) {
         HoldOrder.Builder order =
                 HoldOrder.newBuilder().setName("h").setTimestamp(timestamp).setMillis(millis);

@@ -143,7 +143,7 @@ final class Beats {
             }
         }
         clocks.sort(null);
-        context.clock.compare(clocks.size() > 1 ? clocks.getLong(0) : 0, clocks.getLong(clocks.size() / 2));
+        context.clock.compare(clocks);
         // If most seem silent, it is this node that is cut off.
         newlySilent = silent.size() > beating ? List.of() : silent;
         abrupt.stream().filter(newlySilent::contains).forEach(lost::accept);

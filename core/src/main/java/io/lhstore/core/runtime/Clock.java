@@ -1,6 +1,7 @@
 package io.lhstore.core.runtime;
 
 import io.lhstore.protocol.Timestamps;
+import it.unimi.dsi.fastutil.longs.LongList;
 
 /** The node's own time. It counts ticks, so a node that was paused does not take the pause for others' silence. */
 public final class Clock {
@@ -11,7 +12,8 @@ public final class Clock {
     private long now;
     private long wall;
     private long witnessed;
-    private long median;
+    private long lowerMiddle;
+    private long upperMiddle;
     private long resumedAt;
 
     Clock(long longestStep) {
@@ -62,21 +64,25 @@ public final class Clock {
      * Failing those, the slowest. 0 if all are beyond belief.
      */
     public long wallOrLater() {
-        return Math.max(believed(witnessed), Math.max(believed(wall), believed(median)));
+        return Math.max(believed(witnessed), Math.max(believed(wall), believed(upperMiddle)));
     }
 
-    /** The middle one of this clock and those that it hears, or 0 before it has compared them. */
+    /**
+     * The middle one of this clock and those that it hears, or 0 before it has compared them. Of two it is the earlier, so
+     * that a fast clock is not its own witness.
+     */
     public long median() {
-        return median;
+        return lowerMiddle;
     }
 
     private static long believed(long millis) {
         return Timestamps.ofMillis(millis) < Timestamps.LATEST_BELIEVED ? millis : 0;
     }
 
-    /** Of this clock and those of the nodes whose beats it hears. */
-    public void compare(long slowestMillis, long medianMillis) {
-        witnessed = slowestMillis;
-        median = medianMillis;
+    /** Takes the readings of this clock and of the nodes whose beats it hears, in order. */
+    public void compare(LongList sorted) {
+        witnessed = sorted.size() > 1 ? sorted.getLong(0) : 0;
+        lowerMiddle = sorted.getLong((sorted.size() - 1) / 2);
+        upperMiddle = sorted.getLong(sorted.size() / 2);
     }
 }
