@@ -13,7 +13,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
+@Isolated("A thread that one of RocksDB's starts for another test would inherit its name.")
 class ThreadPriorityTest {
     private static final Path THIS_THREAD = Path.of("/proc/thread-self");
     private static final int NICEST = 19;
