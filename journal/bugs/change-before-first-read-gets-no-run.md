@@ -9,6 +9,9 @@ from elsewhere, such as a counter, a snapshot or a cache, began only after its w
 
 **Fix.** The worker takes the start before it calls the function. `transact` still starts late: its reads and writes are those of a transaction that began then, and the manual now says when that is.
 
-**Test.** `ObserversTest.soDoesOneBeforeTheRunsFirstRead`, which fails without the fix.
+**What failed.** A second model tester found two regressions in that. A combiner's fold waits for its turn inside the function, so it now had an old snapshot and ran twice: it is a `LateStarter` again.
+And the start took one of `maxTransactions` places, so runs could take them all from their functions' own `transact` calls, for good: runs now have places of their own.
+
+**Test.** `ObserversTest.soDoesOneBeforeTheRunsFirstRead`, and in `StuckRunsTest`, `runsLeaveTheirFunctionsPlacesForTransactions` and `aFoldThatWaitsForItsTurnBeginsAfterTheOneBefore`. Each fails without its fix.
 
 **Cost.** A run's first read no longer goes along with its start: up to one more round trip. Not measured.

@@ -11,6 +11,9 @@ import io.lhstore.protocol.Limits;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -108,6 +111,44 @@ class StuckRunsTest {
         try (Store direct = cluster.builder().executor(Runnable::run).connect()) {
             assertThat(threadsOfARun(direct, 1)).isNotEmpty();
         }
+    }
+
+    @Test
+    void runsLeaveTheirFunctionsPlacesForTransactions() {
+        store.observers().define("nested");
+        store.transact(tx -> {
+            tx.trigger("nested", Key.of("nested"));
+            return tx;
+        });
+        CompletableFuture<Void> ran = new CompletableFuture<>();
+
+        try (Store narrow = cluster.builder().maxTransactions(1).connect();
+                var worker = narrow.observers().run("nested", 1, (tx, key) -> {
+                    narrow.transact(own -> own.get(key));
+                    ran.complete(null);
+                })) {
+            assertThat(ran).succeedsWithin(PATIENCE);
+        }
+    }
+
+    @Test
+    void aFoldThatWaitsForItsTurnBeginsAfterTheOneBefore() throws Exception {
+        Combiner combiner = new Combiner(store, "turns", 1);
+        combiner.define();
+        add(combiner, Map.of(Key.of("turns"), 1L));
+        // Additions of one second share a fold.
+        Thread.sleep(1100);
+        add(combiner, Map.of(Key.of("turns"), 1L));
+        List<Long> before = new CopyOnWriteArrayList<>();
+
+        try (var worker = combiner.run(4, (tx, changes) -> {
+            changes.forEach(change -> before.add(change.before()));
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(300));
+        })) {
+            store.observers().awaitIdle(PATIENCE);
+        }
+
+        assertThat(before).containsExactly(0L, 1L);
     }
 
     @Test

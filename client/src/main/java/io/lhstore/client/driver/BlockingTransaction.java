@@ -63,7 +63,12 @@ public final class BlockingTransaction implements Transaction {
 
     public static <T extends @Nullable Object> T transact(
             Driver driver, Function<? super Transaction, ? extends T> function) {
-        Txn next = driver.engine().beginRerunnable();
+        return transact(driver, driver.engine().beginRerunnable(), function);
+    }
+
+    static <T extends @Nullable Object> T transact(
+            Driver driver, Txn first, Function<? super Transaction, ? extends T> function) {
+        Txn next = first;
         while (true) {
             Txn txn = next;
             BlockingTransaction attempt = new BlockingTransaction(driver, txn);

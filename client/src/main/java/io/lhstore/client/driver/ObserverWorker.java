@@ -137,7 +137,8 @@ final class ObserverWorker implements Observers.Worker {
         private boolean run() {
             try {
                 // A function that rolled back has no commit timestamp, and has failed.
-                BlockingTransaction.transact(lanes.next(), this::handle).commitTimestamp();
+                Driver lane = lanes.next();
+                BlockingTransaction.transact(lane, lane.engine().beginRun(), this::handle).commitTimestamp();
                 return ended.complete(true);
             } catch (Throwable failure) {
                 return ended.completeExceptionally(failure);
@@ -159,8 +160,10 @@ final class ObserverWorker implements Observers.Worker {
                                 Backlogs.noticesIn(page).forEach(spilled -> tx.trigger(observer, subject(spilled))));
                 tx.delete(own);
             } else {
-                // The commit clears what came before the start, which must not wait for the function's first read.
-                tx.timestamp();
+                if (!(function instanceof LateStarter)) {
+                    // The commit clears what came before the start, which must not wait for the function's first read.
+                    tx.timestamp();
+                }
                 tx.delete(own);
                 function.accept(tx, subject(notice));
             }

@@ -20,6 +20,7 @@ final class Attempts {
 
     final Turns turns;
     private final Engine engine;
+    private final Admission admission;
     private long deadline;
     private long runningSince = NOT_YET;
     private long ranMillis;
@@ -27,7 +28,8 @@ final class Attempts {
     private boolean admitted;
     private boolean ended;
 
-    Attempts(Engine engine) {
+    Attempts(Engine engine, Admission admission) {
+        this.admission = admission;
         this.engine = engine;
         this.turns = new Turns(engine);
     }
@@ -37,7 +39,7 @@ final class Attempts {
             return CompletableFuture.completedFuture(null);
         }
         deadline = firstDeadline;
-        return engine.admission.enter(deadline).thenRun(() -> {
+        return admission.enter(deadline).thenRun(() -> {
             admitted = true;
             if (ended) {
                 end();
@@ -99,7 +101,7 @@ final class Attempts {
         turns.releaseAll();
         if (admitted) {
             admitted = false;
-            engine.admission.leave();
+            admission.leave();
         }
     }
 }

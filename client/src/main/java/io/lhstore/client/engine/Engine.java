@@ -36,6 +36,8 @@ public final class Engine {
     final Delegation delegation = new Delegation(this);
     final LargeCommits largeCommits = new LargeCommits(timers);
     final Admission admission;
+    /** Observers' runs have places of their own, since their functions may wait for other transactions. */
+    final Admission runAdmission;
     /** For the reads of snapshots, call by call, since a snapshot may stay open for hours. */
     final Admission readAdmission;
 
@@ -55,6 +57,8 @@ public final class Engine {
         this.renewals = new Renewals(timers, calls, busyNodes);
         this.admission =
                 new Admission(timers, tally, options.maxTransactions(), restraint::toHold, transport::mayStart);
+        this.runAdmission =
+ new Admission(timers, tally, options.maxTransactions(), restraint::toHold, transport::mayStart);
         this.readAdmission = new Admission(timers, tally, READS_AT_ONCE, inProgress -> 0, () -> true);
     }
 
@@ -90,6 +94,7 @@ public final class Engine {
     /** Sends what has gathered: as a rule one frame for each node. */
     public void flush() {
         admission.admit();
+        runAdmission.admit();
         readAdmission.admit();
         largeCommits.admit();
         oracle.flush();
@@ -99,6 +104,7 @@ public final class Engine {
     /** The store now spreads its transactions over so many engines. */
     public void shareAmong(int engines) {
         admission.limit(options.maxTransactions() / engines);
+        runAdmission.limit(options.maxTransactions() / engines);
         tally.threads = engines;
     }
 
@@ -109,7 +115,12 @@ public final class Engine {
 
     /** Like {@link #begin}, for a caller that follows each failure with {@link Txn#rerun}. It may have to queue. */
     public Txn beginRerunnable() {
-        return new Txn(this, new Attempts(this), busyNodes.new Ticket());
+        return new Txn(this, new Attempts(this, admission), busyNodes.new Ticket());
+    }
+
+    /** The same for a run of an observer. */
+    public Txn beginRun() {
+        return new Txn(this, new Attempts(this, runAdmission), busyNodes.new Ticket());
     }
 
     /** Fails with an {@link IllegalArgumentException} for a time to come, at which commits could still appear. */
@@ -202,6 +213,7 @@ public final class Engine {
     /** Fails what has not reached its commit, and completes once the rest, and all clean-up, has been delivered. */
     public CompletableFuture<Void> close() {
         admission.close();
+        runAdmission.close();
         readAdmission.close();
         largeCommits.close();
         oracle.close();

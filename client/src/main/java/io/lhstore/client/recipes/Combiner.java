@@ -9,6 +9,7 @@ import io.lhstore.client.Observers;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
+import io.lhstore.client.driver.LateStarter;
 import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.ReservedRows;
@@ -145,12 +146,13 @@ public final class Combiner {
     public Observers.Worker run(int concurrency, Listener listener) {
         FoldTurns turns = new FoldTurns();
         Map<Key, Integer> sizes = new ConcurrentHashMap<>();
-        return store.observers().run(name, concurrency, (transaction, slot) -> {
+        LateStarter function = (transaction, slot) -> {
             // A backfill or a trigger may name any key.
             if (name.equals(CombinerQueues.ownerOf(slot.row()))) {
                 turns.take(Key.of(slot.row()), () -> fold(transaction, slot, listener, sizes));
             }
-        });
+        };
+        return store.observers().run(name, concurrency, function);
     }
 
     /** What the listener writes is unknown beforehand, so a slot's folds halve after one that was too large. */
