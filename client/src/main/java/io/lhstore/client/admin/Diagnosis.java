@@ -217,14 +217,18 @@ final class Diagnosis {
 
     /** In a move or a recovery, the replicas know the voters before the table does. Only the newest log can win. */
     private List<Integer> votersOf(Placement placement) {
-        Stream<Integer> rebuilder =
-                RecoveryPlans.isRunning(layout.recovery()) && !leaders.containsKey(placement.getGroup())
-                        ? RecoveryPlans.find(layout.recovery(), placement.getGroup()).map(LostGroup::getHost).stream()
-                        : Stream.empty();
-        return Stream.of(placement.getReplicasList().stream(), placement.getTargetList().stream(), rebuilder)
-                .flatMap(nodes -> nodes)
-                .map(id -> reported.get(new ReplicaOf(placement.getGroup(), id)))
-                .filter(Objects::nonNull)
+        int group = placement.getGroup();
+        Stream<NodeInfo.Replica> listed = Stream.concat(
+                        placement.getReplicasList().stream(), placement.getTargetList().stream())
+                .map(id -> reported.get(new ReplicaOf(group, id)))
+                .filter(Objects::nonNull);
+        Stream<NodeInfo.Replica> rebuilt = leaders.containsKey(group)
+                ? Stream.empty()
+                : layout.members().stream()
+                        .map(member -> reported.get(new ReplicaOf(group, member.getId())))
+                        .filter(replica -> replica != null
+                                && Generations.isReplaced(placement.getConfigIndex(), replica.getLastIndex()));
+        return Stream.concat(listed, rebuilt)
                 .filter(replica -> replica.getConfiguration().getVotersCount() > 0
                         && replica.getLastIndex() >= placement.getConfigIndex())
                 .max(Comparator.comparingLong(NodeInfo.Replica::getLastTerm)

@@ -138,7 +138,8 @@ final class ObserverWorker implements Observers.Worker {
             try {
                 // A function that rolled back has no commit timestamp, and has failed.
                 Driver lane = lanes.next();
-                BlockingTransaction.transact(lane, lane.engine().beginRun(), this::handle).commitTimestamp();
+                BlockingTransaction.transact(lane, lane.engine().beginRun(), this::handle)
+                        .commitTimestamp();
                 return ended.complete(true);
             } catch (Throwable failure) {
                 return ended.completeExceptionally(failure);

@@ -44,7 +44,8 @@ final class Delegation {
 
     boolean takesFirstRead(List<ByteString> keys) {
         boolean wanted = switch (engine.options.path()) {
-            case CHOSEN -> invited && engine.admission.inProgress() + engine.runAdmission.inProgress() <= MOST_IN_PROGRESS;
+            case CHOSEN ->
+                invited && engine.admission.inProgress() + engine.runAdmission.inProgress() <= MOST_IN_PROGRESS;
             case DIRECT -> false;
             case COORDINATED -> true;
         };

@@ -58,7 +58,7 @@ public final class Engine {
         this.admission =
                 new Admission(timers, tally, options.maxTransactions(), restraint::toHold, transport::mayStart);
         this.runAdmission =
- new Admission(timers, tally, options.maxTransactions(), restraint::toHold, transport::mayStart);
+                new Admission(timers, tally, options.maxTransactions(), restraint::toHold, transport::mayStart);
         this.readAdmission = new Admission(timers, tally, READS_AT_ONCE, inProgress -> 0, () -> true);
     }
 

@@ -313,6 +313,21 @@ class DiagnosisTest {
     }
 
     @Test
+    void theNodeThatRebuiltTheControlGroupIsNamedBeforeAnyTableHasIt() {
+        Table.Builder table = layout.since(1).toBuilder().setVersion(2).setFeatureLevel(4);
+        table.addPlacementsBuilder().setGroup(Groups.CONTROL).setVersion(2).addAllReplicas(List.of(1, 2, 3));
+        layout.apply(table.build());
+        nodes.keySet().removeAll(List.of(1, 2, 3));
+        nodes.get(4).addReplicas(replica(false, (1L << 40) + 1, 4).setGroup(Groups.CONTROL));
+
+        assertThat(status().problems())
+                .filteredOn(problem -> problem.startsWith(Groups.name(Groups.CONTROL)))
+                .singleElement()
+                .asString()
+                .contains("node trust 4");
+    }
+
+    @Test
     void bothEndsOfAMoveMayNotStopTogether() {
         Placement moving = layout.placement(0).toBuilder()
                 .setVersion(2)
