@@ -12,12 +12,12 @@ import org.jspecify.annotations.Nullable;
 final class ObserverCatalog {
     private static final int BIRTHS_LEVEL = 4;
 
-    private final boolean recordsBirths;
+    private final Layout layout;
     private ObserverSet observers;
 
     ObserverCatalog(Layout layout) {
         observers = layout.observers();
-        recordsBirths = layout.featureLevel() >= BIRTHS_LEVEL;
+        this.layout = layout;
     }
 
     ObserverSet observers() {
@@ -30,7 +30,7 @@ final class ObserverCatalog {
         String objection = objection(wanted);
         if (objection == null && !has(wanted.getName())) {
             ObserverSet.Builder next = next().addObservers(wanted);
-            if (recordsBirths) {
+            if (layout.featureLevel() >= BIRTHS_LEVEL) {
                 next.putBirths(wanted.getName(), next.getVersion());
             }
             observers = next.build();
