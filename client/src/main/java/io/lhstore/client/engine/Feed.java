@@ -34,6 +34,8 @@ public final class Feed {
     private static final int RETRY_MILLIS = 200;
     private static final int FAILURE_CHARS = 300;
 
+    private static final long NEVER = Long.MAX_VALUE;
+
     private record Item(WorkItem work, Source source, long receivedAt) {}
 
     /** A node, with what it has yet to be told. */
@@ -44,6 +46,11 @@ public final class Feed {
         int id;
         boolean assigned;
         boolean asking;
+        long offerDueAt;
+        /** The number of the last run that it supplied. */
+        long lastRun;
+        /** How many runs had started when it was first given an item back, if it has supplied none since. */
+        long passedOverAt = NEVER;
 
         Source(String address) {
             this.address = address;
@@ -64,6 +71,7 @@ public final class Feed {
     private Crew crew;
     private int limit;
     private int running;
+    private long runs;
     private int calls;
     private boolean stopping;
 
@@ -141,6 +149,11 @@ public final class Feed {
     }
 
     private boolean review() {
+        for (Source source : sources.values()) {
+            if (source.asking && source.offerDueAt <= engine.timers.now()) {
+                forfeitTurn(source);
+            }
+        }
         // Behind runs that take long, they are better off with another worker.
         giveBack(engine.timers.now() - Limits.WORK_RENEWAL_MILLIS);
         for (Source source : sources.values()) {
@@ -174,6 +187,35 @@ public final class Feed {
             Item item = waiting.remove();
             item.source.holding.remove(item.work.getTicket());
             item.source.news.addReleased(item.work.getTicket());
+            item.source.passedOverAt = Math.min(item.source.passedOverAt, runs);
+            expectOffer(item.source);
+        }
+    }
+
+    private void expectOffer(Source source) {
+        source.offerDueAt = engine.timers.now() + Limits.WORK_RENEWAL_MILLIS + engine.calls.allowanceMillis();
+    }
+
+    /** What it was given back has gone to another worker, or it is down. */
+    private void forfeitTurn(Source source) {
+        if (source.passedOverAt != NEVER && waiting.stream().noneMatch(item -> item.source == source)) {
+            source.passedOverAt = NEVER;
+        }
+    }
+
+    /** Those that have had a turn wait for one that was passed over, or the nearest would win every free place. */
+    private void ask() {
+        long longestPassedOver = NEVER;
+        for (Source source : sources.values()) {
+            longestPassedOver = Math.min(longestPassedOver, source.assigned ? source.passedOverAt : NEVER);
+        }
+        for (Source source : sources.values()) {
+            if (source.assigned && !source.asking && source.lastRun <= longestPassedOver) {
+                source.asking = true;
+                expectOffer(source);
+                source.news.setLimit(limit);
+                tell(source);
+            }
         }
     }
 
@@ -183,16 +225,12 @@ public final class Feed {
         while (running < concurrency && !waiting.isEmpty()) {
             Item item = waiting.remove();
             running++;
+            item.source.lastRun = ++runs;
+            item.source.passedOverAt = NEVER;
             run.apply(item.work.getNotice()).whenComplete((result, failure) -> ended(item, failure));
         }
         if (isActive() && running + waiting.size() < concurrency + concurrency / 2) {
-            for (Source source : sources.values()) {
-                if (source.assigned && !source.asking) {
-                    source.asking = true;
-                    source.news.setLimit(limit);
-                    tell(source);
-                }
-            }
+            ask();
         }
         if (stopping && running == 0 && calls == 0) {
             stopped.complete(null);
@@ -245,6 +283,9 @@ public final class Feed {
         for (WorkItem item : work) {
             source.holding.add(item.getTicket());
             waiting.add(new Item(item, source, engine.timers.now()));
+        }
+        if (asked) {
+            forfeitTurn(source);
         }
         if (stopping) {
             giveBack(Long.MAX_VALUE);

@@ -54,6 +54,7 @@ final class Script implements Transport {
     Table table = firstTable();
     int buckets = 1;
     long cluster = 7;
+    int supportedLevel;
     long now;
     /** What the bucket's leader asks of new transactions. */
     int startDelayMillis;
@@ -181,6 +182,7 @@ final class Script implements Transport {
                 Frame.newBuilder()
                         .setCluster(cluster)
                         .setFrom(sent.node)
+                        .setSupportedLevel(supportedLevel)
                         .setBuckets(buckets)
                         .setTableVersion(table.getVersion())
                         .setStartDelayMillis(sent.node == 1 ? startDelayMillis : 0)
