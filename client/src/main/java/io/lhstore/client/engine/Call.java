@@ -72,6 +72,10 @@ final class Call {
         return request.getTakeWork().getLimit() > 0;
     }
 
+    boolean isPage() {
+        return request.hasScan() || request.hasChanges();
+    }
+
     /** Whether a node with time to spare may yet take long over it. */
     boolean waitsForOthers() {
         return isParked() || request.hasTurn() || request.hasAskRoom();

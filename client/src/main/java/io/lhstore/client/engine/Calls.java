@@ -32,6 +32,10 @@ final class Calls {
     /** A live node answers within about a second, if only with RETRY. After this, the request was lost on the way. */
     private static final int LOST_MILLIS = 2500;
 
+    /** A scan asks for up to this many pages at once, and each may take a timeout to come down the link. */
+    private static final int MOST_TIMEOUTS_PER_PAGE = 16;
+
+    private static final int LONGEST_STALL_MILLIS = 10_000;
     private static final int GOODBYE_MILLIS = 1000;
 
     final Voided voided;
@@ -48,6 +52,9 @@ final class Calls {
     private long generation;
 
     private long sweptAt;
+    /** When part of a frame last came from any node that owes an answer. */
+    private long streamedAt = Long.MIN_VALUE;
+
     private long nextId = Peers.FIRST_CALL_ID;
     private @Nullable CompletableFuture<Void> closed;
 
@@ -351,7 +358,10 @@ final class Calls {
         List<Call> expired = new ArrayList<>();
         for (Call call : List.copyOf(pending.values())) {
             call.sentAt = Math.min(now, call.sentAt + pause);
-            if (call.deadline <= now) {
+            if (call.peer != null) {
+                streamedAt = Math.max(streamedAt, call.peer.streamedAt);
+            }
+            if (call.deadline <= now && !isPageOnItsWay(call, now)) {
                 expired.add(call);
             } else if (call.peer != null) {
                 checkOn(call, call.peer);
@@ -362,9 +372,21 @@ final class Calls {
         return !pending.isEmpty();
     }
 
+    /** Answers are still arriving, and it was never refused, or its node would have refused this copy by now. */
+    private boolean isPageOnItsWay(Call call, long now) {
+        return call.isPage()
+                && streamedAt > now - LOST_MILLIS
+                && (call.detail.isEmpty() || (call.peer != null && call.sentAt <= now - LOST_MILLIS))
+                && (now - call.firstSentAt) / MOST_TIMEOUTS_PER_PAGE < call.deadline - call.firstSentAt;
+    }
+
     private void checkOn(Call call, Peer peer) {
         long leftAt = call.leftAt(peer, timers.now());
         long waited = timers.now() - Math.max(leftAt + call.bytes / Peers.SLOWEST_BYTES_PER_MILLI, peer.streamedAt);
+        if (call.isPage() && peer.streamedAt > call.sentAt && streamedAt > peer.streamedAt) {
+            // On a full link one connection stalls while the others go on, and a copy would only add to their load.
+            waited -= Math.min(peer.streamedAt - call.sentAt, LONGEST_STALL_MILLIS);
+        }
         if (peer.suspect && waited >= HELD_MILLIS && !router.choose(call).suspect) {
             leaveSuspect(call, peer, true);
         } else if (waited
