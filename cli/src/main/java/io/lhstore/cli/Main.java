@@ -1,9 +1,15 @@
 package io.lhstore.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
 import io.lhstore.bench.BenchCommand;
 import io.lhstore.bench.chaos.ChaosCommand;
 import io.lhstore.cli.demo.DemoCommand;
 import io.lhstore.server.NodeCommand;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import picocli.AutoComplete;
@@ -78,13 +84,23 @@ public final class Main {
 
     public static void main(String[] args) {
         // The JVM turns every undecodable byte into this one character, which would make different keys the same.
-        if (Arrays.stream(args).anyMatch(argument -> argument.contains("\uFFFD"))) {
+        if (Arrays.stream(args).anyMatch(argument -> argument.contains("\uFFFD")) && !areAsGiven(args)) {
             String advice = "an argument is not UTF-8: give such bytes to txn as \"\\xNN\", or to put --file";
             System.exit(new Exit(Exit.BAD_INPUT, advice).report());
         }
         // Netty wants one only to name channels, and warns on standard error if the machine has no network card.
         System.setProperty("io.netty.machineId", "00:00:00:00:00:00");
         System.exit(commandLine(args.length == 0 ? "" : args[0]).execute(args));
+    }
+
+    /** Whether they encode to the very bytes that this process was started with. */
+    private static boolean areAsGiven(String[] args) {
+        try {
+            return ByteString.copyFrom(Files.readAllBytes(Path.of("/proc/self/cmdline")))
+                    .endsWith(ByteString.copyFrom('\0' + String.join("\0", args) + '\0', UTF_8));
+        } catch (IOException unknown) {
+            return false;
+        }
     }
 
     static CommandLine commandLine(String first) {

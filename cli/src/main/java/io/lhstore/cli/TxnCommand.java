@@ -1,7 +1,9 @@
 package io.lhstore.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.bench.ClusterOptions;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.cli.text.Escapes;
@@ -14,7 +16,6 @@ import io.lhstore.protocol.Limits;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.nio.charset.CharacterCodingException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -59,7 +60,7 @@ final class TxnCommand implements Callable<Integer> {
         try {
             return executeAll();
         } catch (IOException e) {
-            if (lastCommit.isEmpty() || e instanceof CharacterCodingException) {
+            if (lastCommit.isEmpty()) {
                 throw e;
             }
             return new Exit(Exit.OTHER_FAILURE, e.getMessage() + "; " + lastCommit + ", and nothing after it").report();
@@ -69,7 +70,8 @@ final class TxnCommand implements Callable<Integer> {
     private int executeAll() throws IOException {
         @SuppressWarnings("SystemConsoleNull") // Since Java 25 it is null again without a terminal.
         boolean typed = System.console() != null;
-        BufferedReader in = new BufferedReader(new InputStreamReader(System.in, UTF_8.newDecoder()));
+        // A character for each byte. A decoder that throws would drop the good lines in its buffer.
+        BufferedReader in = new BufferedReader(new InputStreamReader(System.in, ISO_8859_1));
         try (Store store = cluster.connect();
                 out) {
             for (long number = 1; ; number++) {
@@ -86,6 +88,7 @@ final class TxnCommand implements Callable<Integer> {
                     break;
                 }
                 try {
+                    line = decode(line);
                     execute(store, number, number == 1 ? line.replaceFirst("^\uFEFF", "") : line);
                 } catch (BadInputException | LimitExceededException e) {
                     if (!typed) {
@@ -122,6 +125,14 @@ final class TxnCommand implements Callable<Integer> {
             }
         }
         return line.toString();
+    }
+
+    private static String decode(String line) {
+        ByteString bytes = ByteString.copyFrom(line, ISO_8859_1);
+        if (!bytes.isValidUtf8()) {
+            throw new BadInputException("it is not UTF-8: write such bytes as \"\\xNN\"");
+        }
+        return bytes.toStringUtf8();
     }
 
     private void execute(Store store, long number, String line) throws IOException {

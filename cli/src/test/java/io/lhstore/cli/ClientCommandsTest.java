@@ -1,5 +1,6 @@
 package io.lhstore.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.client.Key;
@@ -11,6 +12,7 @@ import io.lhstore.server.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -74,6 +76,33 @@ class ClientCommandsTest {
         assertThat(cli.run("list", "txn", "--at", second).ok()).isEqualTo("a b\tZürich\\t\\xff\n");
         assertThat(cli.run("get", "txn", "a b").ok()).isEqualTo("second\n");
         cli.run("get", "txn", "--at", Long.toString(Long.MAX_VALUE)).fails(2);
+    }
+
+    @Test
+    void aByteThatIsNotUtf8RollsBackOnlyItsOwnTransaction() throws Exception {
+        inShell("printf 'put latin a 1\\ncommit\\nput latin b \\351\\ncommit\\n' | \"$@\" txn")
+                .fails(2, "line 3", "not UTF-8");
+        assertThat(cli.run("list", "latin").ok()).isEqualTo("a\t1\n");
+    }
+
+    @Test
+    void anArgumentMayHoldTheReplacementCharacterButNoByteThatBecomesIt() throws Exception {
+        String replacement = " \"$(printf 'caf\\357\\277\\275')\"";
+        String latin = " \"$(printf 'caf\\351')\"";
+        inShell("\"$@\" put" + replacement + " '' stored").ok();
+        inShell("\"$@\" put" + replacement + latin).fails(2, "not UTF-8");
+        inShell("\"$@\" get" + latin).fails(2, "not UTF-8");
+        assertThat(cli.piped("get caf\uFFFD", "txn").ok()).isEqualTo("stored\n");
+    }
+
+    /** For bytes that Java can't pass. The script's arguments start the program. */
+    private static Cli.Result inShell(String script) throws Exception {
+        ProcessBuilder builder = cli.process(List.of());
+        builder.command().addAll(0, List.of("sh", "-c", script, "sh"));
+        builder.environment().put("LC_ALL", "C.UTF-8");
+        Process process = builder.start();
+        String error = new String(process.getErrorStream().readAllBytes(), UTF_8);
+        return new Cli.Result(process.waitFor(), "", error);
     }
 
     @Test
