@@ -144,6 +144,23 @@ def test_a_recovery_ends_open_snapshots_and_the_store_goes_on(through_relay, row
     through_relay(test)
 
 
+def test_changes_that_a_recovery_ends_are_run_again(through_relay, row):
+    async def test(relay, store):
+        runs = []
+
+        async def follow(tx):
+            runs.append(await tx.cursor())
+            if len(runs) == 1:
+                relay.generation = 7
+                await store.transact(adder(row, []))
+            return [change async for change in tx.changes(runs[-1], row_prefix=row)]
+
+        assert await store.transact(follow) == []
+        assert len(runs) == 2
+
+    through_relay(test)
+
+
 def test_a_timestamp_from_before_a_recovery_gives_no_changes(through_relay, row):
     async def test(relay, store):
         async with store.snapshot() as earlier:
@@ -201,6 +218,10 @@ def test_tls_and_a_snapshot_that_outlives_the_retention(tmp_path, cluster, row, 
                 assert held.get(row) == b"held"
                 with pytest.raises(lhstore.TooOldError), store.snapshot(at=before) as old:
                     old.get(row)
+                runs = []
+                with pytest.raises(lhstore.TooOldError):
+                    store.transact(lambda tx: (runs.append(1), list(tx.changes(before))))
+                assert len(runs) == 1, "no rerun brings the history back"
 
         port = secure.addresses.split(":")[1]
         look_up = socket.getaddrinfo

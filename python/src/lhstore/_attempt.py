@@ -335,12 +335,21 @@ class Attempt:
             if response.code != OK:
                 raise failure(response)
         except TooOldError:
-            self.beaten = True
-            if not request.coordinate.page.since:
+            if not request.coordinate.page.since or await self._is_too_old(deadline):
+                self.beaten = True
                 # Only the oldest snapshot is reported, so this one would hide the sound ones.
                 self._cluster.open_snapshots.remove(self)
             raise
         return response
+
+    async def _is_too_old(self, deadline: float) -> bool:
+        """For a refusal as too old that may be about another timestamp, which no rerun would mend."""
+        try:
+            return bool(self._start < (await self._cluster.report_open(0, self._generation, deadline)).fence)
+        except RecoveredError:
+            return True
+        except UnavailableError:
+            return False
 
 
 class Attempts:
