@@ -42,6 +42,9 @@ record Credentials(X509Certificate certificate, SslContext connecting, SslContex
     }
 
     static Credentials parse(Texts texts, Path folder) {
+        if (isCutOff(texts.authority) || isCutOff(texts.certificate)) {
+            throw unusable(folder, "a certificate is cut off");
+        }
         try {
             return new Credentials(
                     (X509Certificate)
@@ -54,6 +57,16 @@ record Credentials(X509Certificate certificate, SslContext connecting, SslContex
         } catch (SSLException | GeneralSecurityException | IllegalArgumentException e) {
             throw unusable(folder, String.valueOf(e.getMessage()));
         }
+    }
+
+    /** Netty would take the whole certificates before the cut, and pass over the rest. */
+    private static boolean isCutOff(String pem) {
+        return pem.lines()
+                .map(String::strip)
+                .filter(line -> line.matches("-{1,5}|-----[BE].*"))
+                .reduce((earlier, later) -> later)
+                .filter(last -> !last.matches("-----END .*-----"))
+                .isPresent();
     }
 
     Credentials renewed(Texts texts, Path folder) {

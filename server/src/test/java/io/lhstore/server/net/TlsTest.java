@@ -176,6 +176,20 @@ class TlsTest {
     }
 
     @Test
+    void aFileOfTwoAuthoritiesThatIsHalfCopiedIsNotTaken() throws Exception {
+        Path client = ours.resolve("client");
+        Path file = client.resolve(Tls.AUTHORITY_FILE);
+        String one = Files.readString(file);
+        for (int copied = 1; copied < one.strip().length(); copied++) {
+            Files.writeString(file, one + one.substring(0, copied));
+            assertThatThrownBy(() -> Tls.load(client)).as("%d bytes", copied).hasMessageContaining("unusable");
+        }
+        Files.writeString(file, "# old\n" + one + "# new\n" + one.replace("\n", "\r\n") + "# end");
+        assertThat(ask(node.address, client, Caller.ping(1)).join().getResponsesCount())
+                .isOne();
+    }
+
+    @Test
     void aRenewalTakesKeysInOpenSslsOwnForm() throws Exception {
         Tls open = Tls.load(ours.resolve("node"));
         X509Certificate first = open.certificate();
