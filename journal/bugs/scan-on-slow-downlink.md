@@ -11,6 +11,6 @@ stalls for a second now and then, so its node was taken for silent and all its p
 with a silent node for as long as that node had been sending since it was asked, up to 10 s. Looking at the page's own connection alone failed on the real
 link, because of those stalls.
 
-**Test.** `SlowPagesTest`.
+**Test.** `SlowPagesTest`. On the real link, two exports went on for the 150 s that they were watched. Some pages still came twice.
 
 **Cost.** On a link that is kept full, a scan can take longer than the timeout to fail, and up to 10 s longer to leave a paused node.

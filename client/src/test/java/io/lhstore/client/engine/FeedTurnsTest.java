@@ -27,7 +27,9 @@ class FeedTurnsTest {
         start(concurrency);
         serve(20 * RUN_MILLIS, 1, 2, 3);
         for (int node = 1; node <= 3; node++) {
-            assertThat(Collections.frequency(suppliers, node)).as("%s", suppliers).isGreaterThan(suppliers.size() / 6);
+            assertThat(Collections.frequency(suppliers, node))
+                    .as("%s", suppliers)
+                    .isGreaterThan(suppliers.size() / 6);
         }
     }
 

@@ -17,7 +17,9 @@ class SlowPagesTest {
     private final Script script = new Script();
     private final CompletableFuture<Response> page = script.engine.call(
             null,
-            Engine.request(key("a"), 1).setScan(Request.Scan.newBuilder().setLimit(64)).build(),
+            Engine.request(key("a"), 1)
+                    .setScan(Request.Scan.newBuilder().setLimit(64))
+                    .build(),
             TIMEOUT_MILLIS);
     private final Sent sent = script.expectOne("1 scan a");
 
@@ -58,7 +60,10 @@ class SlowPagesTest {
         receiveFor(2000, "2");
         assertThat(script.sent()).noneMatch(copy -> copy.request().hasScan());
         receiveFor(1500, "2");
-        Sent copy = script.sent().stream().filter(one -> one.request().hasScan()).findFirst().orElseThrow();
+        Sent copy = script.sent().stream()
+                .filter(one -> one.request().hasScan())
+                .findFirst()
+                .orElseThrow();
         script.answer(copy, Response.Code.OK);
         assertThat(page).isCompleted();
     }
