@@ -27,8 +27,8 @@ It leaves out what it can't know to be wanted, and the report names those as bef
 | case | why |
 |---|---|
 | A rewind may have brought the keys back | The survivor or the backup may have the only right values. |
-| The control group is lost too, and the deletion has left the table | Its archive is lost. A surviving replica's could be handed over in the plan, which was not tried. |
-| The control group is lost before the other nodes hear of the deletion's end | Their table can't tell it from one that was stopped. The report names it as stopped. |
+| The control group is lost too, and the deletion has left the table | Its archive is lost. A surviving replica's could be handed over in the plan, which was not tried: it needs a new part of the protocol, and a stale archive may lack a later rewind. |
+| The control group is lost before the other nodes hear of the deletion's end | Their table can't tell it from one that was stopped. The report names it as stopped. That now takes [2 s in which none can be told](deletion-done-before-nodes-hear.md). |
 | The backup was taken during the deletion | A full backup has no commit timestamps, so a key that the deletion spared looks like one that it had yet to reach. |
 | Expiry rules | One that runs deletes a survivor's keys again. Refilled keys count as new, as restored ones do. |
 

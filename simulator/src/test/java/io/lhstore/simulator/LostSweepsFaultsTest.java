@@ -1,6 +1,7 @@
 package io.lhstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -18,6 +19,7 @@ import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.JobProgress;
 import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -149,9 +151,27 @@ class LostSweepsFaultsTest extends SweepScript {
         assertThat(values(KEYS)).containsOnly(ABSENT);
     }
 
-    @KnownIssue("the deleted keys")
+    @Test
     void aDeletionOutlastsTheControlGroupToo() {
         loseBucketAfter(() -> end(submit(task(Action.DELETE))), true).release();
+
+        seconds(10);
+        assertThat(values(KEYS)).as("the deleted keys").containsOnly(ABSENT);
+    }
+
+    @KnownIssue("the deleted keys")
+    void soDoesOneWhoseEndCouldReachNoOtherNode() {
+        loseBucketAfter(
+                        () -> {
+                            Hold<PeerMessage> ends = hold(
+                                    PeerMessage.class,
+                                    message -> message.getDirective().getTable().getJobsList().stream()
+                                            .anyMatch(job -> job.getState() == State.DONE));
+                            end(submit(task(Action.DELETE)));
+                            ends.stopCatching();
+                        },
+                        true)
+                .release();
 
         seconds(10);
         assertThat(values(KEYS)).as("the deleted keys").containsOnly(ABSENT);
@@ -170,6 +190,64 @@ class LostSweepsFaultsTest extends SweepScript {
 
         seconds(10);
         assertThat(values(KEYS)).as("the deleted keys").containsOnly(ABSENT);
+    }
+
+    @Test
+    void aRepeatedDeletionCannotBeStopped() {
+        Hold<Request> starts = loseBucketAfter(() -> end(submit(task(Action.DELETE))));
+        Set<ByteString> deleted = watchDeletions();
+        seconds(1);
+        ClusterJob repeat = order(JobOrder.newBuilder()).getLast();
+        assertThat(repeat.getSweep().getTask().getAgain()).isTrue();
+
+        assertThatThrownBy(() ->
+                        order(JobOrder.newBuilder().setRound(repeat.getRound()).setAbandon(true)))
+                .hasMessageContaining("can't be stopped");
+
+        starts.release();
+        end(repeat);
+        eventually("they leave the disks", () -> KEYS.stream().map(Recorded::encode).allMatch(deleted::contains));
+    }
+
+    @Test
+    void aRepeatedDeletionGoesOnAfterARecoveryOfTheControlGroup() {
+        Hold<Request> starts = loseBucketAfter(() -> end(submit(task(Action.DELETE))));
+
+        assertThat(deletedAfterLossOfControl(starts))
+                .containsAll(KEYS.stream().map(Recorded::encode).toList());
+    }
+
+    @Test
+    void soDoThoseThatHadYetToBegin() {
+        Hold<Request> starts = loseBucketAfter(() -> IntStream.range(0, 10)
+                .forEach(i -> end(submit(task(Action.DELETE).setRowPrefix(ByteString.copyFromUtf8("site" + i))))));
+
+        assertThat(deletedAfterLossOfControl(starts))
+                .containsAll(KEYS.stream().map(Recorded::encode).toList());
+    }
+
+    private Set<ByteString> deletedAfterLossOfControl(Hold<Request> starts) {
+        Set<ByteString> deleted = watchDeletions();
+        seconds(10);
+        List<Host> doomed = cluster.hosts().subList(0, 2);
+        List<Integer> ids = doomed.stream().map(this::id).toList();
+        doomed.forEach(Host::destroy);
+        new Rescuer(cluster).recover(ids);
+        starts.release();
+        seconds(30);
+        assertThat(values(KEYS)).containsOnly(ABSENT);
+        assertThat(values(List.of("other/"))).containsExactly("old");
+        return deleted;
+    }
+
+    private Set<ByteString> watchDeletions() {
+        Set<ByteString> deleted = new HashSet<>();
+        cluster.watchRows(change -> {
+            if (change instanceof RowChange.Version version && version.value() == null) {
+                deleted.add(version.key());
+            }
+        });
+        return deleted;
     }
 
     @Test
@@ -252,12 +330,7 @@ class LostSweepsFaultsTest extends SweepScript {
         new Rescuer(cluster).recover(ids);
 
         assertThat(values(KEYS)).containsOnly(ABSENT);
-        Set<ByteString> deleted = new HashSet<>();
-        cluster.watchRows(change -> {
-            if (change instanceof RowChange.Version version && version.value() == null) {
-                deleted.add(version.key());
-            }
-        });
+        Set<ByteString> deleted = watchDeletions();
         starts.release();
         eventually(
                 "they leave the disks",

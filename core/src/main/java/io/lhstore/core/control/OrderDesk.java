@@ -24,6 +24,7 @@ final class OrderDesk {
     private final Tenure tenure;
     private final long tenureId;
     private final Receipts receipts;
+    private final DeletionEnds deletionEnds;
     private final List<Waiting> undrafted = new ArrayList<>();
     private final List<Waiting> drafted = new ArrayList<>();
 
@@ -34,6 +35,7 @@ final class OrderDesk {
         this.controller = controller;
         this.tenure = tenure;
         receipts = new Receipts(layout, archives);
+        deletionEnds = new DeletionEnds(layout, controller::oldestView, tenure.context().clock::monotonic);
     }
 
     Moment moment() {
@@ -102,18 +104,22 @@ final class OrderDesk {
     void settle() {
         drafted.forEach(this::reply);
         drafted.clear();
+        deletionEnds.release();
     }
 
     private void reply(Waiting waiting) {
         AdminRequest order = waiting.call.request().getAdmin();
         Response.Builder answer = waiting.answer;
-        if (order.hasHold()) {
-            answer.addAllHolds(layout.holds());
-        } else if (order.hasJob()) {
+        Runnable send = () -> tenure.confirm(() -> waiting.call.reply(answer));
+        if (order.hasJob()) {
             archives.jobs().stream().filter(job -> isAbout(order.getJob(), job)).forEach(answer::addJobs);
             answer.addAllJobs(layout.jobs());
+            deletionEnds.onceHeard(send);
+            return;
+        } else if (order.hasHold()) {
+            answer.addAllHolds(layout.holds());
         }
-        tenure.confirm(() -> waiting.call.reply(answer));
+        send.run();
     }
 
     private static boolean isAbout(JobOrder order, ClusterJob job) {

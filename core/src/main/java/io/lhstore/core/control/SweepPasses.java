@@ -124,7 +124,10 @@ final class SweepPasses implements JobKind {
 
     @Override
     public @Nullable String stop(ClusterJob.Builder job, String failure) {
-        if (job.getSweep().getStage() != Stage.STOPPING) {
+        if (job.getSweep().getTask().getAgain() && failure.isEmpty()) {
+            return "sweep " + job.getId() + " can't be stopped: it removes keys that were deleted before a recovery,"
+                    + " and that would otherwise stay on the disks, hidden";
+        } else if (job.getSweep().getStage() != Stage.STOPPING) {
             job.setFailure(failure).getSweepBuilder().setStage(Stage.STOPPING);
         }
         return null;

@@ -34,11 +34,13 @@ final class ForgottenOrders {
         plan.clearObservers();
     }
 
+    /** But for a deletion that a recovery repeats, which no order can stop. */
     private static void stopSweeps(Table.Builder table) {
         for (ClusterJob.Builder job : table.getJobsBuilderList()) {
             if (SweepPlans.isRunning(job)
                     && job.getSweep().getStage() != Stage.STOPPING
-                    && !job.getSweep().getTask().getDryRun()) {
+                    && !job.getSweep().getTask().getDryRun()
+                    && !job.getSweep().getTask().getAgain()) {
                 job.setFailure("the control group was recovered, and may have forgotten an order to stop it."
                                 + " Run its command again if it is still wanted")
                         .getSweepBuilder()
