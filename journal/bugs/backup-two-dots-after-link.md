@@ -6,7 +6,7 @@
 
 **Cause.** The path was normalized as text.
 
-**Fix.** A path that leads through a symbolic link is left to the file system. A local cluster still normalizes its folder as text.
+**Fix.** A path that leads through a symbolic link is left to the file system. A local cluster resolves such a link itself, since it finds its nodes by the text of their folders; `LocalClusterTest` failed without that.
 
 **Test.** `BackupPlaceTest`, which checks the URL that the command makes.
 

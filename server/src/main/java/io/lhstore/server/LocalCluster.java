@@ -160,7 +160,21 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public static LocalCluster at(Path folder) {
-        return new LocalCluster(folder.toAbsolutePath().normalize());
+        return new LocalCluster(withoutDots(folder.toAbsolutePath()));
+    }
+
+    /** Running nodes are found by this text. After a symbolic link, only the file system knows where two dots lead. */
+    private static Path withoutDots(Path absolute) {
+        Path path = absolute.resolve("/");
+        try {
+            for (Path name : absolute) {
+                boolean leavesLink = name.toString().equals("..") && Files.isSymbolicLink(path);
+                path = (leavesLink ? path.toRealPath() : path).resolve(name).normalize();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return path;
     }
 
     /** Creates the cluster, or starts those of its nodes that are stopped, and returns once it serves. */

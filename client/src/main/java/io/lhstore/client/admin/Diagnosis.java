@@ -499,10 +499,27 @@ final class Diagnosis {
                     + " overloaded, cut off from here, or have just stopped. Try again with a longer timeout.");
         } else if (!node.up() && leaderless > 0) {
             problems.add(name + " is down. Start it. Do not remove it while a group has no leader.");
+        } else if (!node.up() && !areEnoughWithout(node)) {
+            problems.add(name + " is down. Start it, or add a node and then give this one up with `lhstore node remove "
+                    + node.id() + "`.");
         } else if (!node.up()) {
             problems.add(name + " is down. Start it, or give it up with `lhstore node remove " + node.id() + "`."
                     + (node.replicas() > 0 ? " Its replicas are rebuilt on other nodes, if there are enough." : ""));
         }
+    }
+
+    /** Whether the nodes that are up and stay can take its places. If not, the control group refuses to remove it. */
+    private boolean areEnoughWithout(Status.Node down) {
+        List<Member> rest = survey.infos().stream()
+                .map(info -> layout.member(info.getMember().getId()))
+                .filter(Objects::nonNull)
+                .filter(member -> member.getState() == Member.State.UP && !member.getLeaving())
+                .filter(member -> member.getRole() != Member.Role.RELAY)
+                .toList();
+        long storage = rest.stream().filter(member -> member.getRole() == Member.Role.ANY).count();
+        List<Integer> control = layout.replicas(Groups.CONTROL);
+        return (down.replicas() == 0 || storage >= layout.parameters().getReplicas())
+                && (!control.contains(down.id()) || rest.size() >= Math.min(3, control.size()));
     }
 
     private static void note(Map<String, List<Integer>> troubles, String trouble, int group) {

@@ -6,6 +6,7 @@ import io.lhstore.protocol.Restorations;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.JobProgress;
 import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.Table;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,14 +62,17 @@ final class RestoreReport {
             case OPENING -> "opening the buckets";
             case UNDOING, UNRECOGNIZED -> "removing what it has loaded";
         };
-        return "job %d, %s, is unfinished: %s. %s served until it ends.%s%s `lhstore restore --abandon` gives it up."
+        return "job %d, %s, is unfinished: %s. %s served until it ends.%s%s%s"
                 .formatted(
                         job.getId(),
                         Restorations.describe(job.getRestore()),
                         stage,
                         Restorations.isWhole(job.getRestore()) ? "No key is" : "No key of those buckets is",
                         job.getAttended() ? " It goes on only while its command runs." : "",
-                        job.getTrouble().isEmpty() ? "" : " Its last try failed: " + job.getTrouble() + ".");
+                        job.getTrouble().isEmpty() ? "" : " Its last try failed: " + job.getTrouble() + ".",
+                        job.getRestore().getPhase() == RestorePlan.Phase.OPENING
+                                ? ""
+                                : " `lhstore restore --abandon` gives it up.");
     }
 
     private static String name(List<Range> ranges) {

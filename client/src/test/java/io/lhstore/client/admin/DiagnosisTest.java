@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lineages;
+import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.Holdup;
 import io.lhstore.protocol.wire.Impairment;
@@ -13,6 +14,7 @@ import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.RecoveryPlan;
+import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.Table;
 import java.util.HashMap;
 import java.util.List;
@@ -118,6 +120,35 @@ class DiagnosisTest {
                 .build());
         Status down = Diagnosis.of(survey, Admin.DEFAULT_OBSERVER_LAG);
         assertThat(down.nodes().get(2).trouble()).isEqualTo("down");
+    }
+
+    @Test
+    void aNodeIsToBeRemovedOnlyIfEnoughAreLeft() {
+        nodes.remove(5);
+        assertThat(status().problems()).anyMatch(problem -> problem.contains("Start it, or give it up with"));
+
+        layout.apply(layout.since(1).toBuilder()
+                .setVersion(2)
+                .addMembers(layout.member(1).toBuilder().setRole(Member.Role.CONTROL))
+                .addMembers(layout.member(2).toBuilder().setState(Member.State.DRAINING))
+                .build());
+        assertThat(status().problems())
+                .anyMatch(problem -> problem.contains("Start it, or add a node and then give this one up with"));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CLOSING", "LOADING", "OPENING"})
+    void aRestoreIsToBeAbandonedOnlyUntilItOpens(RestorePlan.Phase phase) {
+        layout.apply(layout.since(1).toBuilder()
+                .setVersion(2)
+                .addJobs(ClusterJob.newBuilder()
+                        .setState(ClusterJob.State.RUNNING)
+                        .setRestore(RestorePlan.newBuilder().setUrl("backup").setPhase(phase)))
+                .build());
+
+        String problem = status().problems().get(0);
+        assertThat(problem).contains("is unfinished");
+        assertThat(problem.contains("--abandon")).isEqualTo(phase != RestorePlan.Phase.OPENING);
     }
 
     @Test
