@@ -18,6 +18,6 @@
 A redefinition that is ordered before an upgrade from 0.3.0 has finished has no birth, and behaves as in 0.3.0.
 
 **Test.** In `ShelfFaultsTest`: `aBucketThatHearsOfADropAndARedefinitionAtOnceAppliesBoth`, `aSnapshotWithTwoObserversOfOneNameIsTornWhicheverAnswersFirst` and `aTriggerThatComesRightAfterARedefinitionIsForTheNewObserver`.
-`RacingOrdersTest.aDropThatADefinitionFollowsReturnsOnlyOnceTheBacklogIsGone`. Each failed without its part of the fix. `PendingTest` has the rule for recoveries. The tester's two scripts pass.
+`RacingOrdersTest.aDropThatADefinitionFollowsReturnsOnlyOnceTheBacklogIsGone`. Each failed without its part of the fix. `PendingTest` has the rule for recoveries. The two cases that remain are in `ShelfFaultsTest`, expected to fail. The tester's two scripts pass.
 
 **Cost.** Three new fields. While a bucket remembers the drop before a redefinition, a backup and `pending` ask every bucket about the observers. Not measured.

@@ -20,7 +20,7 @@ A split gives the sum to the upper half, and a step goes on from its last key, s
 
 A row with the cursor and count lost: it needs a value that a split can't divide, and a second pass to delete it. A field in each prewrite and lock lost too, since it touches every transaction's path.
 
-A sweep that is stopped or fails still has the nodes' own totals for its unfinished buckets, which can be short after a crash.
+A sweep that is stopped or fails still has the nodes' own totals for its unfinished buckets, which can be short after a crash. `oneThatIsStoppedAfterACrashCountsAllThatItDid` is expected to fail, with 853 of 1,502. A stop would have to collect the ledgers, which was not tried.
 
 ## Test
 

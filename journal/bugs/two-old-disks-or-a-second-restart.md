@@ -9,5 +9,7 @@ To serve in the second is to lose x in the first, and one old disk is promised t
 **Two replicas return with old disks.** A and B commit x while C is away, and both return from copies that lack it. All three now hold just what they would if x had never been written
 and they had restarted, which must not stop a bucket.
 
+A control group waits for `node trust` in the same way after a power loss that empties one disk of three, or two of five. That test has both as expected to fail.
+
 Only a witness outside the group could tell these runs apart, and it would have to store every commit's index before the answer. That is one more replica, which is what five replicas give.
 A witness that hears of commits later would notice some such losses, but never the latest. None has been built.

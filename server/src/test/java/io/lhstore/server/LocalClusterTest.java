@@ -13,11 +13,13 @@ import org.junit.jupiter.api.io.TempDir;
 class LocalClusterTest {
     @Test
     void twoDotsAfterASymbolicLinkLeadWhereTheFileSystemSays(@TempDir Path folder) throws IOException {
-        Path link = Files.createSymbolicLink(folder.resolve("link"), Files.createDirectories(folder.resolve("far/away")));
+        Path link =
+                Files.createSymbolicLink(folder.resolve("link"), Files.createDirectories(folder.resolve("far/away")));
         Path meant = Files.createDirectories(folder.resolve("far/cluster/certs/node"));
         Files.createDirectories(folder.resolve("cluster/certs/node"));
 
-        Path found = LocalCluster.at(link.resolve("../cluster")).tlsFolder("node").orElseThrow();
+        Path found =
+                LocalCluster.at(link.resolve("../cluster")).tlsFolder("node").orElseThrow();
 
         assertThat(found.toRealPath()).isEqualTo(meant.toRealPath());
     }

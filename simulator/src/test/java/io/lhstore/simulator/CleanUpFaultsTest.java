@@ -2,9 +2,11 @@ package io.lhstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.client.engine.Txn;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -12,6 +14,7 @@ import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Wires;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,6 +60,30 @@ class CleanUpFaultsTest extends Script {
 
         pair.forEach(Host::start);
         eventually("nothing is remembered", () -> cluster.hosts().stream().allMatch(host -> markers(host) == 0));
+    }
+
+    @Test
+    void aReadThatWaitsForTheBucketHoldsUpCleanUpOnlyUntilItGivesUp() {
+        pair.forEach(Host::crash);
+        seconds(20);
+        Client reader = client(impatient(60_000));
+        Txn snapshot = reader.engine.begin();
+        CompletableFuture<?> read = on(
+                reader, () -> snapshot.get(List.of(Recorded.encode(inLost))).whenComplete((_, _) -> snapshot.close()));
+        long unheld = cleanUpLagMillis();
+        seconds(55);
+        long held = cleanUpLagMillis();
+        until("it gives up", read::isCompletedExceptionally);
+        seconds(15);
+        long afterwards = cleanUpLagMillis();
+        pair.forEach(Host::start);
+
+        assertThat(held).isGreaterThan(50_000);
+        assertThat(List.of(unheld, afterwards)).allMatch(lag -> lag < 10_000);
+    }
+
+    private long cleanUpLagMillis() {
+        return Timestamps.millis(timestamp()) - Timestamps.millis(cluster.layout.safePoint());
     }
 
     @ParameterizedTest(name = "it committed: {0}")

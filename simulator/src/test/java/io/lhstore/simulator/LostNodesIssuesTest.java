@@ -62,6 +62,24 @@ class LostNodesIssuesTest extends Script {
         assertThat(served).as("they serve with no operator").isTrue();
     }
 
+    @KnownIssue("they serve with no operator")
+    void fiveReplicasServeAfterAPowerLossThatEmptiesTwoDisks() {
+        replicas = 5;
+        start(5, 1);
+        put(KEY, "value");
+        seconds(2);
+        cluster.hosts().forEach(Host::crash);
+        cluster.hosts().subList(0, 2).forEach(host -> host.replaceDisk(Disk.empty()));
+        cluster.hosts().forEach(Host::start);
+        seconds(60);
+        CompletableFuture<String> read = read(someone, KEY);
+        boolean served = world.runUntil(read::isDone, 20 * SECOND);
+        Advice.trust(cluster, cluster.running());
+
+        assertThat(await(read)).isEqualTo("value");
+        assertThat(served).as("they serve with no operator").isTrue();
+    }
+
     @KnownIssue("the value that is read")
     void twoOldDisksOfThreeLoseNoCommitUnnoticed() {
         controlNodes = 3;

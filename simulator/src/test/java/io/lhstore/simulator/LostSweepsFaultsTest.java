@@ -206,7 +206,9 @@ class LostSweepsFaultsTest extends SweepScript {
 
         starts.release();
         end(repeat);
-        eventually("they leave the disks", () -> KEYS.stream().map(Recorded::encode).allMatch(deleted::contains));
+        eventually(
+                "they leave the disks",
+                () -> KEYS.stream().map(Recorded::encode).allMatch(deleted::contains));
     }
 
     @Test

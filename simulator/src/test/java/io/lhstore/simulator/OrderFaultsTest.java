@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.Orders;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -46,6 +47,25 @@ class OrderFaultsTest extends Script {
         long second = timestamp();
         give(hold("h", second, DAY));
         assertThat(deliver(release).getHoldsList()).map(NamedHold::getTimestamp).containsExactly(second);
+    }
+
+    /** {@code Holds.release} answers by the table that its order was stamped with. */
+    @KnownIssue("the releases that ended the hold")
+    void ofTwoReleasesAtOnceOnlyOneEndsTheHold() {
+        give(hold("h", timestamp(), DAY));
+        List<CompletableFuture<Orders.Answer>> releases = IntStream.range(0, 2)
+                .mapToObj(_ -> on(
+                        someone,
+                        () -> new Orders(someone.engine, 30_000)
+                                .give(hold("h", 0, 0).build(), ids)))
+                .toList();
+
+        assertThat(releases.stream()
+                        .map(this::await)
+                        .filter(answer -> answer.before().getHoldsCount() > 0)
+                        .count())
+                .as("the releases that ended the hold")
+                .isEqualTo(1);
     }
 
     @Test

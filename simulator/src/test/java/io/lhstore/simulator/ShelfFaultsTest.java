@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.RefusedException;
+import io.lhstore.client.admin.Recovery;
 import io.lhstore.client.engine.Backlogs;
 import io.lhstore.client.engine.Feed;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Notices;
@@ -23,9 +25,11 @@ import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.JobProgress;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.PeerMessage;
+import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.RestorePlan;
+import io.lhstore.simulator.world.Host;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -354,6 +358,49 @@ class ShelfFaultsTest extends Script {
         others.release();
         assertThat(await(saved)).isEmpty();
         table.release();
+    }
+
+    @KnownIssue("the dropped notifications")
+    void aBucketAppliesADropAndARedefinitionBeforeAnUpgradeHasEnded() {
+        featureLevel = 3;
+        controlNodes = 3;
+        start(3, 3);
+        define("c");
+        writeRows("row", 12);
+        Hold<PeerMessage> table = dropUnheardByTheFirstBucket();
+        defineUnheard("c");
+        table.release();
+        seconds(3);
+
+        assertThat(listed(Range.ALL, timestamp()))
+                .as("the dropped notifications")
+                .isEmpty();
+    }
+
+    @KnownIssue("the dropped notifications")
+    void aBucketAppliesADropAndARedefinitionThatItHearsOfTogetherWithARecovery() {
+        controlNodes = 3;
+        start(3, 3);
+        define("c");
+        writeRows("row", 12);
+        Hold<RaftMessage> entries = hold(RaftMessage.class, message -> message.getGroup() == 0);
+        List<Host> doomed = cluster.hosts().subList(0, 2);
+        List<Integer> ids = doomed.stream().map(this::id).toList();
+        seconds(5);
+        doomed.forEach(Host::destroy);
+        Rescuer rescuer = new Rescuer(cluster);
+        Recovery.Plan plan = rescuer.recovery.plan(ids).orElseThrow();
+        rescuer.begin(plan);
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setDropObserver(NAME)));
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setDefineObserver(definition("c"))));
+        seconds(2);
+        entries.stopCatching();
+        rescuer.await(plan);
+        seconds(3);
+
+        assertThat(listed(Range.ALL, timestamp()))
+                .as("the dropped notifications")
+                .isEmpty();
     }
 
     @Test

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
@@ -71,5 +73,35 @@ class SweepCountFaultsTest extends SweepScript {
         assertThat(commits).hasSize(KEYS.size());
         assertThat(commits.values().stream().filter(all -> all.size() > 1).count())
                 .isZero();
+    }
+
+    @KnownIssue("the count")
+    void oneThatIsStoppedAfterACrashCountsAllThatItDid() {
+        controlNodes = 3;
+        start(3, 1);
+        store("old", KEYS);
+        seconds(3);
+        Set<ByteString> deleted = new HashSet<>();
+        cluster.watchRows(change -> {
+            if (change instanceof RowChange.Version version && version.value() == null) {
+                deleted.add(version.key());
+            }
+        });
+        Host sweeper = leader(0);
+        Hold<PeerMessage> reports = hold(
+                        PeerMessage.class, message -> message.getReport().getSweepsCount() > 0)
+                .from(sweeper.port());
+        ClusterJob job = submit(task(Action.DELETE));
+        until("it is under way", () -> deleted.size() > 1500);
+        sweeper.crash();
+        reports.stopCatching();
+        Hold<Request> starts = holdStarts();
+        order(JobOrder.newBuilder().setRound(job.getRound()).setAbandon(true));
+        ClusterJob stopped = reach(job, now -> now.getState() == ClusterJob.State.ABANDONED);
+        starts.release();
+        sweeper.start();
+        long gone = values(KEYS).stream().filter(ABSENT::equals).count();
+
+        assertThat(stopped.getProgress().getKeys()).as("the count").isEqualTo(gone);
     }
 }

@@ -516,7 +516,9 @@ final class Diagnosis {
                 .filter(member -> member.getState() == Member.State.UP && !member.getLeaving())
                 .filter(member -> member.getRole() != Member.Role.RELAY)
                 .toList();
-        long storage = rest.stream().filter(member -> member.getRole() == Member.Role.ANY).count();
+        long storage = rest.stream()
+                .filter(member -> member.getRole() == Member.Role.ANY)
+                .count();
         List<Integer> control = layout.replicas(Groups.CONTROL);
         return (down.replicas() == 0 || storage >= layout.parameters().getReplicas())
                 && (!control.contains(down.id()) || rest.size() >= Math.min(3, control.size()));

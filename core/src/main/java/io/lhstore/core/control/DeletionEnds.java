@@ -52,8 +52,7 @@ final class DeletionEnds {
 
     void release() {
         while (!held.isEmpty()
-                && (oldestView.getAsLong() >= held.element().version
-                        || clock.getAsLong() >= held.element().deadline)) {
+                && (oldestView.getAsLong() >= held.element().version || clock.getAsLong() >= held.element().deadline)) {
             held.remove().send.run();
         }
     }
