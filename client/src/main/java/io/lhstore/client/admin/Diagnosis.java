@@ -199,6 +199,8 @@ final class Diagnosis {
         if (leader == 0) {
             leaderless++;
             note(outages, whyNoLeader(group, voters, down, unproven), group);
+        } else if (down.isEmpty() && leadsInVain(group, voters, unproven)) {
+            note(outages, whyNoLeader(group, voters, down, unproven), group);
         } else if (Groups.isBucket(group) && sound < majority && voters.stream().anyMatch(this::hasFullDisk)) {
             note(
                     outages,
@@ -213,6 +215,19 @@ final class Diagnosis {
         } else if (tooFew) {
             note(weaknesses, "too few replicas. Add a node if this lasts.", group);
         }
+    }
+
+    /** During an upgrade an emptied replica answers but counts for nothing, and a leader of 0.3.0 does not notice. */
+    private boolean leadsInVain(int group, List<Integer> voters, List<Integer> unproven) {
+        if (supportsConfirmation()) {
+            return false;
+        }
+        List<Integer> emptied =
+                voters.stream().filter(id -> isEmptied(group, id)).toList();
+        List<Integer> doubted = unproven.stream()
+                .filter(id -> !emptied.contains(id) && !isBlank(group, id))
+                .toList();
+        return !emptied.isEmpty() && needsConfirmedTable(voters, emptied, doubted);
     }
 
     /** In a move or a recovery, the replicas know the voters before the table does. Only the newest log can win. */

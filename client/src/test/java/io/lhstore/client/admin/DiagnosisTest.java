@@ -359,6 +359,15 @@ class DiagnosisTest {
     }
 
     @Test
+    void aLeaderOfAnOlderReleaseThatCannotCommitIsNotSaidToCatchUp() {
+        nodes.get(3).addReplicas(replica(true, 9, 3, 4, 5));
+        nodes.get(4).addReplicas(replica(false, 9, 3, 4, 5));
+        nodes.get(5).setRefilling(true).addEmptied(0).addReplicas(replica(false, 9, 3, 4, 5));
+
+        assertThat(status().problems().get(0)).startsWith("bucket 0").contains("node trust 4");
+    }
+
+    @Test
     void bothEndsOfAMoveMayNotStopTogether() {
         Placement moving = layout.placement(0).toBuilder()
                 .setVersion(2)
