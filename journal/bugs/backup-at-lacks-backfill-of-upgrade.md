@@ -10,4 +10,4 @@
 
 **Test.** `BackfillTest.oneThatBeganBeforeAnUpgradeCountsUpToItsLease`, which fails without the fix.
 
-**Cost.** A backup of a snapshot up to 4 s after such a backfill's end notifies of its keys again.
+**Cost.** A backup of a snapshot up to 4 s after such a backfill's end notifies of its keys again. Before the upgrade has ended, it is refused.

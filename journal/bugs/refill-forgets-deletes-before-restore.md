@@ -6,8 +6,11 @@
 
 **Cause.** A refill ignored every deletion before the last whole restore, whichever backup that had loaded.
 
-**Fix.** A restore undoes only the deletions that had not ended by its backup.
+**Fix.** `Deletions.outlasts` goes back from restore to backup, and a deletion counts if it lies on that path. The restore's plan says whether its backup is the cluster's own. Another's ends the path.
 
-**Test.** `LostSweepsFaultsTest.aRestoreUndoesOnlyTheDeletionsAfterItsBackup`, which fails without the fix.
+**What failed.** The first fix compared only timestamps. A second model tester showed that it lost keys: after a `delete` and a restore of another cluster's later backup, a refill loaded nothing.
+It also let a restore undo a deletion for good, though a later restore had brought that history back.
 
-**Cost.** None.
+**Test.** `LostSweepsFaultsTest.aRestoreUndoesOnlyTheDeletionsAfterItsBackup`, which fails without the fix. `DeletionsTest` has the second tester's cases, and was written with their fix.
+
+**Cost.** `RestorePlan.own`. A restore that an earlier build recorded counts as another cluster's.

@@ -79,6 +79,8 @@ final class RestoreErrand {
                 .setUrl(errand.getUrl())
                 .setBackup(contents.identity())
                 .setBackupTimestamp(contents.timestamp())
+                .setOwn(contents.cluster()
+                        == store.admin().copying().layout().parameters().getCluster())
                 .addAllRanges(errand.getRestore().getRangesList());
         if (Restorations.isWhole(plan)) {
             for (Contents.Observer observer : contents.observers()) {

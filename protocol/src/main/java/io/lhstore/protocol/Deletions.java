@@ -4,10 +4,12 @@ import com.google.protobuf.ByteString;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
 import io.lhstore.protocol.wire.RecoveryPlan;
+import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepPlan.Stage;
 import io.lhstore.protocol.wire.SweepTask;
 import io.lhstore.protocol.wire.SweepTask.Action;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -50,6 +52,23 @@ public final class Deletions {
         return jobs.stream()
                 .filter(job -> does(job, Action.DELETE) && job.getSweep().getStage() != Stage.STOPPING)
                 .filter(job -> rewinds.stream().noneMatch(rewind -> mayUndo(rewind, job.getSweep())));
+    }
+
+    /** Whether the cluster's keys descend from a time after its end. Each whole restore leads back to its backup. */
+    public static boolean outlasts(SweepPlan deletion, List<ClusterJob> jobs) {
+        List<RestorePlan> newestFirst = jobs.stream()
+                .filter(Restorations::hasOpenedWhole)
+                .map(ClusterJob::getRestore)
+                .filter(restore -> restore.getTimestamp() >= deletion.getTimestamp())
+                .sorted(Comparator.comparingLong(RestorePlan::getTimestamp).reversed())
+                .toList();
+        long until = Long.MAX_VALUE;
+        for (RestorePlan restore : newestFirst) {
+            if (restore.getTimestamp() < until) {
+                until = restore.getOwn() ? restore.getBackupTimestamp() : 0;
+            }
+        }
+        return SweepPlans.end(deletion) <= until;
     }
 
     private static boolean mayUndo(ClusterJob rewind, SweepPlan deletion) {

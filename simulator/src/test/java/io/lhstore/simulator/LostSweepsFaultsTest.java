@@ -522,6 +522,7 @@ class LostSweepsFaultsTest extends SweepScript {
                 .setRestore(RestorePlan.newBuilder()
                         .setUrl("backup")
                         .setBackupTimestamp(backup)
+                        .setOwn(true)
                         .addAllRanges(List.of(ranges))));
         reach(job, now -> now.getRestore().getPhase() == RestorePlan.Phase.LOADING);
         return job;

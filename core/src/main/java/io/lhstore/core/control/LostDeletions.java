@@ -77,13 +77,8 @@ final class LostDeletions {
         }
     }
 
-    /** Whether it began after that backup, and no whole restore has set the cluster back to before its end. */
     private boolean holdsFor(SweepPlan deletion, long backup) {
-        return deletion.getTimestamp() > backup
-                && all().filter(Restorations::hasOpenedWhole)
-                        .map(ClusterJob::getRestore)
-                        .noneMatch(restore -> restore.getBackupTimestamp() < SweepPlans.end(deletion)
-                                && deletion.getTimestamp() <= restore.getTimestamp());
+        return deletion.getTimestamp() > backup && Deletions.outlasts(deletion, all().toList());
     }
 
     /** One that still runs deletes the refilled keys itself, so that observers hear of it. */
