@@ -75,6 +75,39 @@ class LongKeysTest extends Script {
     }
 
     @Test
+    void aKeyAsLongAsAUrlAlwaysGetsItsMarker() {
+        start(3, 1);
+        String key = "u".repeat(1000) + "/";
+        long start = timestamp();
+
+        send(rollback(key, start));
+
+        assertThat(send(prewrite(key, start, key, "value")).getCode()).isEqualTo(Code.CONFLICT);
+    }
+
+    @Test
+    void soDoesALongOneWhosePrewriteWaitsForTheDisk() {
+        settings = settings.with(Setting.RECENT_WRITE_SLOTS, 2);
+        start(3, 1);
+        String key = KEYS.getFirst();
+        long start = timestamp();
+        IntStream.range(0, 20).forEach(i -> put("other" + i + "/", "value"));
+        long checks = counter("disk_conflict_checks");
+        Host leader = leader(0);
+        Runnable resume = leader.pause();
+        CompletableFuture<Response> locked = ask(leader, prewrite(key, start, key, "value"));
+        world.run(5 * MILLI);
+        CompletableFuture<Response> rolledBack = ask(leader, rollback(key, start));
+        world.run(5 * MILLI);
+
+        resume.run();
+
+        assertThat(await(rolledBack).getCode()).isEqualTo(Code.OK);
+        assertThat(await(locked).getCode()).isEqualTo(Code.CONFLICT);
+        assertThat(counter("disk_conflict_checks")).isGreaterThan(checks);
+    }
+
+    @Test
     void aLeaderKeepsNoSecondaryCommitsOrRollbacksWaiting() {
         start(3, 1);
         Host leader = leader(0);

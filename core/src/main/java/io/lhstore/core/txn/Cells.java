@@ -36,7 +36,7 @@ final class Cells {
     private static final int STAMP_MILLIS = 100;
 
     /** Nodes have room for a transaction's longer keys in its locks, but not again in the requests and entries that end them. */
-    private static final int SHORT_KEY_BYTES = 128;
+    private static final int SHORT_KEY_BYTES = 1024;
 
     private static final int UNLOCK_LEVEL = 4;
 
@@ -222,11 +222,11 @@ final class Cells {
 
     /**
      * Leaves a marker, lock or no lock, so that a late prewrite is refused. But every put that a full disk refuses is rolled
-     * back, so there a marker that neither ends a lock nor decides is left out. So it is for a long key, since the same goes for a full memory.
-     * A late lock then expires, as if the rollback were lost.
+     * back, so there a marker that neither ends a lock nor decides is left out. So it is for a long key, since the same goes for a full memory,
+     * unless its prewrite may be waiting for the disk. A late lock then expires, as if the rollback were lost.
      */
     Batch rollBack(Cell cell, long start, boolean deciding) {
-        if (!deciding && !cell.isLockedBy(start) && (isLong(cell.key) || tenure.needsFullNode())) {
+        if (!deciding && !cell.isLockedBy(start) && ((isLong(cell.key) && cell.pins == null) || tenure.needsFullNode())) {
             tidy(cell);
             return cell.lastBatch;
         }
