@@ -16,6 +16,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import io.lhstore.protocol.Keys;
+import java.util.Set;
+import java.util.HashSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -86,6 +89,24 @@ class LargeValuesTest extends Script {
 
         assertThat(order).containsExactly(0, 1, 2, 3, 4, 5);
         assertThat(world.now() - freed).as("nobody waits for room to expire").isLessThan(SECOND);
+    }
+
+    @Test
+    void theyDoNotAllWaitAtTheNodeOfTheLastBucket() {
+        start(6, 6);
+        Set<Integer> buckets = new HashSet<>();
+        cluster.wires.tap((_, _, frame) -> {
+            frame.getRequestsList().stream()
+                    .filter(Request::hasAskRoom)
+                    .forEach(request -> buckets.add(cluster.layout.owner(Keys.position(request.getKey()))));
+            return frame;
+        });
+
+        for (int i = 0; i < 8; i++) {
+            await(write(someone, PART + i, keys("same")));
+        }
+
+        assertThat(buckets).hasSizeGreaterThan(2);
     }
 
     @Test

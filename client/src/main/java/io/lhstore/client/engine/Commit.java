@@ -88,6 +88,10 @@ final class Commit {
 
     static Commit of(Engine engine, long start, Writes writes, Turns turns, long deadline) {
         Commit commit = new Commit(engine, start, new ArrayList<>(writes.view().entrySet()), turns, deadline, false);
+        if (RoomRequest.of(commit.writes, start) != null) {
+            // It waits at the node of its last put, which in hash order would be the same for all.
+            Collections.rotate(commit.writes, commit.scattered());
+        }
         Collections.swap(commit.writes, 0, commit.choosePrimary());
         if (needsStandIn(commit.writes)) {
             commit.writes.add(0, Map.entry(ReservedRows.standIn(start), Optional.empty()));
@@ -119,7 +123,7 @@ final class Commit {
     private int choosePrimary() {
         // Keys are in hash order, so the first of many would put every large transaction's primary in the same buckets.
         int first =
-                writes.size() > UNACKNOWLEDGED_KEYS ? Math.floorMod(Long.hashCode(start * SCATTER), writes.size()) : 0;
+                writes.size() > UNACKNOWLEDGED_KEYS ? scattered() : 0;
         int shortest = first;
         for (int step = 0; step < writes.size(); step++) {
             int i = (first + step) % writes.size();
@@ -131,6 +135,10 @@ final class Commit {
             }
         }
         return shortest;
+    }
+
+    private int scattered() {
+        return Math.floorMod(Long.hashCode(start * SCATTER), writes.size());
     }
 
     Handle handle() {
