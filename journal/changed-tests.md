@@ -120,3 +120,13 @@ The scripts were `checkpoint-wedges-full-disk`, `slow-copy-stops-clean-up`, `lar
 The reader tried a stricter operator, who gives no trust for one bad disk while the table lists five replicas of the control group. On 4fd461b7, seeds 412 and 14029 then hung, and no other of the first 1,000.
 In both, drains had been ordered, and `status` gave the advice that it has only for fewer than five voters. So the table is no measure of that, and the change was not kept. It does show that a cluster of five or more nodes
 can need `node trust` for one bad disk. Why the group had fewer voters was not traced.
+
+Model testers who had not written them read the changes since 411215b8.
+
+| test | change | verdict |
+|---|---|---|
+| `RecoveryFaultsTest`, a crash at every stage with the control group lost | The operator gives the trust that `status` advises. | **Weaker**: it had to go on unaided, and would miss needless advice. It is the cost of [a fix](bugs/old-disk-of-sole-voter.md). The assertions are unchanged. |
+| `FullHeapTest`, a rebuilt bucket | It trusts the restarted disk. | Weaker in the same way. The assertions are unchanged. |
+| `LongReadsTest` | Commits wait in place of rollbacks, which no longer do. | The same bounds. |
+| `LargeValuesTest`, `test_calls.py` | They gained cases and a fixture. | As strict. |
+| `OldRestoreTest` | Its jobs have a phase, and one case is new. | As strict for the states that can occur. |

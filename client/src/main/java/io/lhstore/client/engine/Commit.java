@@ -122,8 +122,7 @@ final class Commit {
     /** A contended key or a sweep's tally, since the primary is unlocked first. Otherwise the shortest, since every lock names it. */
     private int choosePrimary() {
         // Keys are in hash order, so the first of many would put every large transaction's primary in the same buckets.
-        int first =
-                writes.size() > UNACKNOWLEDGED_KEYS ? scattered() : 0;
+        int first = writes.size() > UNACKNOWLEDGED_KEYS ? scattered() : 0;
         int shortest = first;
         for (int step = 0; step < writes.size(); step++) {
             int i = (first + step) % writes.size();

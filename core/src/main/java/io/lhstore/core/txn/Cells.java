@@ -226,7 +226,9 @@ final class Cells {
      * unless its prewrite may be waiting for the disk. A late lock then expires, as if the rollback were lost.
      */
     Batch rollBack(Cell cell, long start, boolean deciding) {
-        if (!deciding && !cell.isLockedBy(start) && ((isLong(cell.key) && cell.pins == null) || tenure.needsFullNode())) {
+        if (!deciding
+                && !cell.isLockedBy(start)
+                && ((isLong(cell.key) && cell.pins == null) || tenure.needsFullNode())) {
             tidy(cell);
             return cell.lastBatch;
         }
