@@ -23,6 +23,8 @@ import javax.net.ssl.SSLException;
 
 /** What a TLS folder held at one moment. Every failure is an {@link IllegalArgumentException} for the user. */
 record Credentials(X509Certificate certificate, SslContext connecting, SslContext accepting) {
+    private static final String BEGIN = "-----BEGIN";
+
     record Texts(String authority, String certificate, String key) {
         static Texts read(Path folder) {
             return new Texts(
@@ -61,12 +63,10 @@ record Credentials(X509Certificate certificate, SslContext connecting, SslContex
 
     /** Netty would take the whole certificates before the cut, and pass over the rest. */
     private static boolean isCutOff(String pem) {
-        return pem.lines()
-                .map(String::strip)
-                .filter(line -> line.matches("-{1,5}|-----[BE].*"))
-                .reduce((earlier, later) -> later)
-                .filter(last -> !last.matches("-----END .*-----"))
-                .isPresent();
+        String lastLine = pem.substring(pem.lastIndexOf('\n') + 1);
+        int last = pem.lastIndexOf(BEGIN);
+        return (!lastLine.isEmpty() && BEGIN.startsWith(lastLine))
+                || (last >= 0 && !pem.substring(last).matches("(?s).*-----END [^-]*-----.*"));
     }
 
     Credentials renewed(Texts texts, Path folder) {

@@ -190,6 +190,20 @@ class TlsTest {
     }
 
     @Test
+    void textAfterAWholeCertificateIsNoCut() throws Exception {
+        Path client = ours.resolve("client");
+        Path file = client.resolve(Tls.AUTHORITY_FILE);
+        String one = Files.readString(file).strip();
+        for (String after : List.of("\n---\n", " # ours\n", "\r\n-----\r\n")) {
+            Files.writeString(file, one + after);
+            assertThat(ask(node.address, client, Caller.ping(1)).join().getResponsesCount())
+                    .isOne();
+        }
+        Files.writeString(file, one + "\n\uFEFF" + one.substring(0, 100));
+        assertThatThrownBy(() -> Tls.load(client)).hasMessageContaining("cut off");
+    }
+
+    @Test
     void aRenewalTakesKeysInOpenSslsOwnForm() throws Exception {
         Tls open = Tls.load(ours.resolve("node"));
         X509Certificate first = open.certificate();
