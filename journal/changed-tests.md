@@ -129,4 +129,7 @@ Model testers who had not written them read the changes since 411215b8.
 | `FullHeapTest`, a rebuilt bucket | It trusts the restarted disk. | Weaker in the same way. The assertions are unchanged. |
 | `LongReadsTest` | Commits wait in place of rollbacks, which no longer do. | The same bounds. |
 | `LargeValuesTest`, `test_calls.py` | They gained cases and a fixture. | As strict. |
+| `LostSweepsFaultsTest` | One case lost its mark. Its restores are of the cluster's own backups. | As strict. `DeletionsTest` has other clusters' backups. |
+| `ThreadPriorityTest` | It runs alone. It had once counted a fifth thread of RocksDB's name, probably another test's. | As strict. |
+| `test_faults.py` | It gained checks. | As strict. |
 | `OldRestoreTest` | Its jobs have a phase, and one case is new. | As strict for the states that can occur. |
