@@ -37,3 +37,13 @@ And at c4bffe64, on a quiet host. Here the ranges of the first and last rows do 
 | p50 at 500 a second, in ms | 3.31; 3.25; 3.04 | 4.16; 4.10; 3.78 | 1.26 |
 
 Renewed turns, the room for large values and erasure's pruning were not timed.
+
+And at 7270e14a, which has the release's code. The ranges of the first and last rows do not overlap, and the runs with the fixes differ by 23%. Why was not traced.
+
+| | 0.3.0 | with the fixes | medians |
+|---|---|---|---|
+| commits a second, 256 at once | 25,510; 25,151; 25,012 | 24,460; 19,876; 20,818 | 0.83 |
+| p99 there, in ms | 20.2; 18.7; 19.1 | 18.7; 23.4; 21.9 | 1.15 |
+| p50 at 500 a second, in ms | 2.94; 3.15; 3.38 | 3.74; 4.74; 4.02 | 1.28 |
+
+The earlier start of observers' runs, the queue for large commits and the wait at a deletion's end were not timed.
