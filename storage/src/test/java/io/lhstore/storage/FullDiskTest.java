@@ -5,6 +5,8 @@ import static io.lhstore.core.io.LogContract.replay;
 import static io.lhstore.core.io.RowsContract.key;
 import static io.lhstore.core.io.RowsContract.version;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,10 +18,12 @@ import io.lhstore.core.io.RowChange.SaveCheckpoint;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.os.FaultyDisk;
+import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +46,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Execution(ExecutionMode.SAME_THREAD)
 class FullDiskTest {
     private static final int ROWS = 30_000;
+    private static final long STAGE_BYTES = TestFolder.MEMORY_BYTES / 12;
     private static final int LESS_THAN_A_STAGE = 1 << 20;
 
     private final TestFolder folder = new TestFolder();
@@ -65,8 +70,12 @@ class FullDiskTest {
         Disk.deleteTree(path);
     }
 
+    private OutputStream openFiller() throws IOException {
+        return Files.newOutputStream(filler, CREATE, APPEND);
+    }
+
     private void fillDisk() throws IOException {
-        try (OutputStream out = Files.newOutputStream(filler)) {
+        try (OutputStream out = openFiller()) {
             assertThatThrownBy(() -> {
                         while (true) {
                             out.write(new byte[4096]);
@@ -74,6 +83,36 @@ class FullDiskTest {
                     })
                     .isInstanceOf(IOException.class);
         }
+    }
+
+    /**
+     * A node gives a little room back when it ends a compaction, and when it replaces its options to fit the free space.
+     * So the last bytes are taken only once it has done both.
+     */
+    private void fillDiskForGood() throws Exception {
+        while (metric("rows_compaction_pending_bytes") > 0
+                || metric("rows_compactions_running") > 0
+                || tableBytes() > metric("rows_table_file_bytes")) {
+            Thread.sleep(10);
+        }
+        try (OutputStream out = openFiller()) {
+            while (metric("disk_free_bytes") > LESS_THAN_A_STAGE) {
+                out.write(new byte[LESS_THAN_A_STAGE / 2]);
+            }
+        }
+        while (metric("rows_first_level_bytes") * 2 / 3 > STAGE_BYTES) {
+            Thread.sleep(10);
+        }
+        fillDisk();
+    }
+
+    private long metric(String name) {
+        return open.metrics().get(name);
+    }
+
+    private long tableBytes() {
+        File[] tables = path.resolve("current/rows").toFile().listFiles((_, name) -> name.contains(".sst"));
+        return Arrays.stream(tables).mapToLong(File::length).sum();
     }
 
     private static Version row(int i, long commit, int bytes) {
@@ -105,7 +144,7 @@ class FullDiskTest {
 
     @Test
     void anAppendWaitsForRoom() throws Exception {
-        fillDisk();
+        fillDiskForGood();
         CompletableFuture<?> append = blocked(() -> open.log().append(batch(1, 3 << 20)));
         Files.delete(filler);
         append.get();
@@ -117,7 +156,7 @@ class FullDiskTest {
     @ValueSource(ints = {200, 1500})
     void writesWaitForRoomWhileReadsGoOn(int bytes) throws Exception {
         writeAndFlush(10, bytes);
-        fillDisk();
+        fillDiskForGood();
         open.rows().collect(5);
         CompletableFuture<?> write = blocked(() -> writeAndFlush(20, bytes));
         check(11, 10, bytes);
@@ -137,8 +176,8 @@ class FullDiskTest {
         FaultyDisk.truncate(filler, Files.size(filler) - LESS_THAN_A_STAGE);
         open = folder.reopen(path);
         writeElevenTables(100);
-        assertThat(open.metrics().get("rows_level0_tables")).isEqualTo(11);
-        assertThat(open.metrics().get("rows_compaction_pending_bytes"))
+        assertThat(metric("rows_level0_tables")).isEqualTo(11);
+        assertThat(metric("rows_compaction_pending_bytes"))
                 .isGreaterThan(Files.getFileStore(path).getUsableSpace());
         makeRoomAndAwaitCompactions();
     }
@@ -176,7 +215,7 @@ class FullDiskTest {
 
     private void makeRoomAndAwaitCompactions() throws Exception {
         Files.delete(filler);
-        while (open.metrics().get("rows_compaction_pending_bytes") > 0) {
+        while (metric("rows_compaction_pending_bytes") > 0) {
             Thread.sleep(100);
         }
     }
@@ -184,7 +223,7 @@ class FullDiskTest {
     /** Here the writes fit in memory, so that only the flush meets the full disk. */
     @Test
     void aFlushGoesOnAfterALongTimeWithoutRoom() throws Exception {
-        fillDisk();
+        fillDiskForGood();
         open.rows().write(0, List.of(row(1, 10, 200)));
         CompletableFuture<?> flush = blocked(open.rows()::flush);
         Thread.sleep(17_000);
@@ -199,7 +238,7 @@ class FullDiskTest {
     @ValueSource(ints = {200, 1500})
     void restartsOnAFullDisk(int bytes) throws Exception {
         writeAndFlush(10, bytes);
-        fillDisk();
+        fillDiskForGood();
         CompletableFuture<?> write = blocked(() -> writeAndFlush(20, bytes));
         for (int restart = 0; restart < 3; restart++) {
             folder.close();
