@@ -27,8 +27,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.AbstractEventListener;
-import org.rocksdb.TableFileCreationBriefInfo;
-import org.rocksdb.TableFileCreationReason;
 
 /** Small rows, which only compactions can remove, on a disk that says that it is small. */
 @Timeout(90)
@@ -65,16 +63,7 @@ class TightDiskTest {
         };
         Disk.createFolder(path.resolve("rows"));
         RocksRows.create(path, memoryBytes, disk);
-        listener =
-                new AbstractEventListener(AbstractEventListener.EnabledEventCallback.ON_TABLE_FILE_CREATION_STARTED) {
-                    @Override
-                    public void onTableFileCreationStarted(TableFileCreationBriefInfo table) {
-                        if (table.getReason() == TableFileCreationReason.COMPACTION
-                                && table.getColumnFamilyName().equals("default")) {
-                            beforeACompactionWrites.run();
-                        }
-                    }
-                };
+        listener = new BeforeACompactionWrites(() -> beforeACompactionWrites.run());
         database = new Database(path.resolve("rows"), memoryBytes, disk, false, listener);
         rows = RocksRows.open(database, path, disk);
     }

@@ -5,6 +5,7 @@ import static io.lhstore.storage.TestFolder.MEMORY_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.protocol.Range;
+import io.lhstore.storage.BeforeACompactionWrites;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
@@ -15,28 +16,45 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.AbstractEventListener;
 import org.rocksdb.WriteBatch;
 
 @Timeout(60)
 class CompactorTest {
+    /** The compaction is held at its first table until the closing waits for it, so it can't end before that. */
     @Test
     void closingCancelsACompactionThatHasBegun(@TempDir Path path) throws Exception {
-        Database database = new Database(path.resolve("rows"), 64 * MEMORY_BYTES, new Disk(path), true);
-        try {
-            for (int table = 1; table <= 3; table++) {
-                writeTable(database, table);
-            }
-            DeadRanges dead = new DeadRanges();
-            dead.add(Range.ALL, 0);
-            try (Compactor compactor = new Compactor(database, () -> {}, dead)) {
+        // A listener needs the library, which the first database loads.
+        new Database(path.resolve("rows"), MEMORY_BYTES, new Disk(path), true).close(() -> {});
+        CompletableFuture<Void> begun = new CompletableFuture<>();
+        CompletableFuture<Void> goOn = new CompletableFuture<>();
+        try (AbstractEventListener listener = new BeforeACompactionWrites(() -> {
+            begun.complete(null);
+            goOn.join();
+        })) {
+            Database database = new Database(path.resolve("rows"), 64 * MEMORY_BYTES, new Disk(path), false, listener);
+            try {
+                for (int table = 1; table <= 3; table++) {
+                    writeTable(database, table);
+                }
+                DeadRanges dead = new DeadRanges();
+                dead.add(Range.ALL, 0);
+                Compactor compactor = new Compactor(database, () -> {}, dead);
                 compactor.consider(1);
-                while (database.rocks.getLongProperty("rocksdb.num-running-compactions") == 0) {
+                begun.get();
+
+                Thread closing = Thread.ofPlatform().start(compactor::close);
+                while (closing.getState() != Thread.State.TIMED_WAITING) {
                     Thread.sleep(1);
                 }
+                goOn.complete(null);
+                closing.join();
+
+                assertThat(database.metrics()).containsEntry("rows_level0_tables", 3L);
+            } finally {
+                goOn.complete(null);
+                database.close(() -> {});
             }
-            assertThat(database.metrics()).containsEntry("rows_level0_tables", 3L);
-        } finally {
-            database.close(() -> {});
         }
     }
 
