@@ -13,5 +13,4 @@ And the file went only when a compaction was refused, but the deletions could fi
 
 **Cost.** A program that goes on filling the disk gets the spare room sooner.
 
-**Seen again, and not traced.** On a very busy machine `andWhereOnlyATableAndAQuarterAreEverFreeBeyondAFlush` once timed out while it waited for the tables to shrink. Its neighbours took under 20 s, so this was probably a stall.
-190 more runs, which would have printed the levels at a stall, all passed.
+A later timeout of the first test had [another cause](piece-refused-for-ever.md).

@@ -1,9 +1,10 @@
 package io.lhstore.storage.rocks;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactionOptions;
@@ -23,7 +24,7 @@ final class PiecewiseCompaction {
 
     private static final long MIN_PIECE_BYTES = 32 << 10;
 
-    /** The first table is the upper one. RocksDB would add any others that have to go with it. */
+    /** The first table is an upper one. Out of level 0, RocksDB adds those of the next level that have to go with them. */
     private record Step(List<SstFileMetaData> tables, int level, long pieceBytes) {
         long bytes() {
             return tables.stream().mapToLong(SstFileMetaData::size).sum();
@@ -33,12 +34,15 @@ final class PiecewiseCompaction {
     private final RocksDB rocks;
     private final ColumnFamilyHandle family;
     private final long room;
+    private final int stampBytes;
     private final List<LevelMetaData> levels;
 
     PiecewiseCompaction(RocksDB rocks, ColumnFamilyHandle family, long room) {
         this.rocks = rocks;
         this.family = family;
         this.room = room;
+        // Only the keys of the versions, which are the default family, end in a stamp.
+        stampBytes = family.getID() == 0 ? Long.BYTES : 0;
         levels = rocks.getColumnFamilyMetaData(family).levels();
     }
 
@@ -90,7 +94,8 @@ final class PiecewiseCompaction {
     /** The smallest merge of a table into the lower level. If even that is too large, one of its tables is cut up. */
     private @Nullable Step down(LevelMetaData upper, LevelMetaData lower) {
         Step merge = upper.files().stream()
-                .map(table -> new Step(withOverlap(table, lower), lower.level(), 2 * piece(room)))
+                .map(table -> withOverlap(withOverlap(List.of(table), upper), lower))
+                .map(tables -> new Step(tables, lower.level(), 2 * piece(room)))
                 .min(Comparator.comparingLong(Step::bytes))
                 .orElseThrow();
         if (merge.bytes() <= room) {
@@ -100,23 +105,36 @@ final class PiecewiseCompaction {
                 .max(Comparator.comparingLong(SstFileMetaData::size))
                 .orElseThrow();
         SstFileMetaData cut = largest.size() > room / 4 ? largest : merge.tables.getFirst();
-        boolean canBeCut = cut.size() <= room && cut.size() > 2 * MIN_PIECE_BYTES && cut.numEntries() > PIECES;
-        int level = cut.equals(merge.tables.getFirst()) ? upper.level() : lower.level();
-        return canBeCut ? new Step(List.of(cut), level, piece(cut.size())) : null;
+        LevelMetaData level = upper.files().contains(cut) ? upper : lower;
+        Step step = new Step(withOverlap(List.of(cut), level), level.level(), piece(cut.size()));
+        return step.bytes() <= room && cut.size() > 2 * MIN_PIECE_BYTES && cut.numEntries() > PIECES ? step : null;
     }
 
     private static long piece(long bytes) {
         return Math.max(MIN_PIECE_BYTES, bytes / PIECES);
     }
 
-    private static List<SstFileMetaData> withOverlap(SstFileMetaData table, LevelMetaData lower) {
-        List<SstFileMetaData> tables = new ArrayList<>(List.of(table));
-        for (SstFileMetaData other : lower.files()) {
-            if (Arrays.compareUnsigned(other.smallestKey(), table.largestKey()) <= 0
-                    && Arrays.compareUnsigned(table.smallestKey(), other.largestKey()) <= 0) {
-                tables.add(other);
-            }
-        }
-        return tables;
+    /** Adds the level's tables that RocksDB would take along. The versions of one key may lie in a chain of them. */
+    private List<SstFileMetaData> withOverlap(List<SstFileMetaData> tables, LevelMetaData level) {
+        Set<SstFileMetaData> all = new LinkedHashSet<>(tables);
+        List<SstFileMetaData> overlap;
+        do {
+            byte[] first = all.stream()
+                    .map(SstFileMetaData::smallestKey)
+                    .min(this::compare)
+                    .orElseThrow();
+            byte[] last = all.stream()
+                    .map(SstFileMetaData::largestKey)
+                    .max(this::compare)
+                    .orElseThrow();
+            overlap = level.files().stream()
+                    .filter(other -> compare(other.smallestKey(), last) <= 0 && compare(first, other.largestKey()) <= 0)
+                    .toList();
+        } while (all.addAll(overlap));
+        return List.copyOf(all);
+    }
+
+    private int compare(byte[] key, byte[] other) {
+        return Arrays.compareUnsigned(key, 0, key.length - stampBytes, other, 0, other.length - stampBytes);
     }
 }
