@@ -2,12 +2,14 @@ package io.lhstore.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.lhstore.client.Store;
 import io.lhstore.server.LocalCluster;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,6 +26,8 @@ class ObserversCommandTest {
             try (var worker = store.observers().run("links", 1, (tx, key) -> {
                 throw new IllegalStateException("bad\n\033[2J");
             })) {
+                await().atMost(Duration.ofMinutes(2))
+                        .until(() -> store.admin().status().observers().stream().anyMatch(links -> links.failing() > 0));
                 assertThat(cli.run("observers").ok())
                         .containsPattern("links +content\\* +1 ")
                         .containsPattern("links +page +content +\\d+ ")

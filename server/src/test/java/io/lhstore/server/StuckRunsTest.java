@@ -1,6 +1,7 @@
 package io.lhstore.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;
@@ -8,6 +9,7 @@ import io.lhstore.client.Store;
 import io.lhstore.client.recipes.Combiner;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.Timestamps;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -136,8 +138,7 @@ class StuckRunsTest {
         Combiner combiner = new Combiner(store, "turns", 1);
         combiner.define();
         add(combiner, Map.of(Key.of("turns"), 1L));
-        // Additions of one second share a fold.
-        Thread.sleep(1100);
+        awaitNextSlot();
         add(combiner, Map.of(Key.of("turns"), 1L));
         List<Long> before = new CopyOnWriteArrayList<>();
 
@@ -170,8 +171,7 @@ class StuckRunsTest {
             try {
                 add(combiner, Map.of(Key.of("hung"), 1L));
                 hung.get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
-                // Additions of one second share a fold.
-                Thread.sleep(1100);
+                awaitNextSlot();
                 add(combiner, Map.of(Key.of("hung"), 1L));
                 assertThat(later).succeedsWithin(PATIENCE);
             } finally {
@@ -225,7 +225,7 @@ class StuckRunsTest {
         })) {
             assertThat(failures.tryAcquire(2, PATIENCE.toSeconds(), TimeUnit.SECONDS))
                     .isTrue();
-            Thread.sleep(1100);
+            awaitNextSlot();
             add(
                     combiner,
                     IntStream.range(0, 100).boxed().collect(Collectors.toMap(i -> Key.of("sound " + i), _ -> 1L)));
@@ -243,7 +243,7 @@ class StuckRunsTest {
                 .collect(Collectors.toMap(key -> Keys.hash(key.encoded()) & 1, key -> key, (first, _) -> first));
         for (int slot = 0; slot < 4; slot++) {
             add(combiner, Map.of(byQueue.get(0L), 1L));
-            Thread.sleep(1100);
+            awaitNextSlot();
         }
         Semaphore hung = new Semaphore(0);
         CompletableFuture<Void> released = new CompletableFuture<>();
@@ -273,6 +273,12 @@ class StuckRunsTest {
             combiner.add(tx, amounts);
             return tx;
         });
+    }
+
+    /** Additions of one second share a fold. That is by their timestamps, which may run slower than the clock. */
+    private static void awaitNextSlot() {
+        long next = store.timestamp() + Timestamps.ofMillis(1000);
+        await().atMost(PATIENCE).until(() -> store.timestamp() >= next);
     }
 
     private static Set<Thread> threadsOfARun(Store working, int concurrency) {
