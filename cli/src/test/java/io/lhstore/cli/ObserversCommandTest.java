@@ -27,7 +27,8 @@ class ObserversCommandTest {
                 throw new IllegalStateException("bad\n\033[2J");
             })) {
                 await().atMost(Duration.ofMinutes(2))
-                        .until(() -> store.admin().status().observers().stream().anyMatch(links -> links.failing() > 0));
+                        .until(() ->
+                                store.admin().status().observers().stream().anyMatch(links -> links.failing() > 0));
                 assertThat(cli.run("observers").ok())
                         .containsPattern("links +content\\* +1 ")
                         .containsPattern("links +page +content +\\d+ ")

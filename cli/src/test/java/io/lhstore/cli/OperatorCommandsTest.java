@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.lhstore.client.Key;
+import io.lhstore.client.Store;
 import io.lhstore.server.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -51,7 +54,7 @@ class OperatorCommandsTest {
 
         cli.run("put", "a\nb", "1").ok();
         cli.run("hold", "create", "audit", "--for", "1m").ok();
-        assertThat(cli.run("top").ok()).contains("a\\nb", "hold audit", "BUSY", "largest buckets");
+        assertThat(topWhileWriting(Key.of("a\nb"))).contains("a\\nb", "hold audit", "BUSY", "largest buckets");
         cli.run("delete", "a\nb").ok();
         cli.run("node", "ok-to-stop", "2").ok();
         assertThat(cli.run("node", "ok-to-stop", "2", "3").code()).isEqualTo(1);
@@ -99,6 +102,20 @@ class OperatorCommandsTest {
         cli.run("cluster", "down", "--dir", "d").ok();
         cli.run("cluster", "up", "--dir", "d").ok();
         assertThat(cli.run("get", "kept").ok()).isEqualTo("1\n");
+    }
+
+    /** Nodes forget a write after 10 s, however long the command takes to start. */
+    private String topWhileWriting(Key key) {
+        try (Store store = Store.connect(cli.addresses())) {
+            var top = CompletableFuture.supplyAsync(() -> cli.run("top"), Thread::startVirtualThread);
+            while (!top.isDone()) {
+                store.transact(tx -> {
+                    tx.put(key, new byte[1]);
+                    return null;
+                });
+            }
+            return top.join().ok();
+        }
     }
 
     private void kill(int node) throws IOException {

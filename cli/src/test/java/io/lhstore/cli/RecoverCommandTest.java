@@ -3,6 +3,7 @@ package io.lhstore.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.Cursor;
@@ -25,6 +26,7 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** Three real nodes. If two lose their disks, every bucket, the control group and the oracle lose a majority. */
 class RecoverCommandTest {
@@ -130,11 +132,19 @@ class RecoverCommandTest {
                 .doesNotContain("complete", "cursor");
 
         cluster.kill(3);
-        cli.run("recover", "--open-empty", "--timeout", "2s").fails(3, "has no leader");
+        Exit refusal = failureInThisProcess("--open-empty", "--timeout", "2s", "--cluster", cluster.addresses());
+        assertThat(refusal.code()).isEqualTo(3);
+        assertThat(refusal.message()).contains("has no leader");
         cluster.start(3);
 
         cli.run("recover", "--lost", "3", "--accept-loss", "--backup", "saved").ok();
         assertThat(cli.run("scan").ok()).isEqualTo(before);
+    }
+
+    /** A new process would spend an unknown part of a short timeout on loading its classes. */
+    private static Exit failureInThisProcess(String... arguments) {
+        RecoverCommand command = CommandLine.populateCommand(new RecoverCommand(), arguments);
+        return Exit.of(assertThrows(RuntimeException.class, command::call));
     }
 
     @Test
