@@ -79,6 +79,12 @@ public interface Observers {
     /** Every observer, in the order of their names. Like {@link #backlog}, this asks every bucket. */
     List<Status> status();
 
+    /**
+     * How many workers of that name have been heard from in the last few seconds. Unlike {@link #status}, it waits until
+     * a new leader of the control group has had that long to hear from them.
+     */
+    int workers(String name);
+
     /** Every observer's definition. */
     List<Definition> definitions();
 

@@ -41,8 +41,7 @@ final class ImportedQueues {
 
     private void requireNoWorkers(String combiner) {
         long began = System.nanoTime();
-        while (store.observers().status().stream()
-                .anyMatch(observer -> observer.definition().name().equals(combiner) && observer.workers() > 0)) {
+        while (store.observers().workers(combiner) > 0) {
             if (System.nanoTime() - began > PATIENCE.toNanos()) {
                 throw new BadInputException("it has additions for the combiner " + combiner
                         + ", whose workers would add them to numbers that are yet to be imported."

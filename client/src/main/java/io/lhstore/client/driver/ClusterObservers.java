@@ -12,6 +12,7 @@ import io.lhstore.client.Transaction;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.Backlogs;
 import io.lhstore.client.engine.Engine;
+import io.lhstore.client.engine.Headcount;
 import io.lhstore.client.engine.Orders;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Notices;
@@ -215,6 +216,12 @@ public final class ClusterObservers implements Observers {
         }
         long now = driver.await(Engine::timestamp);
         return byName.values().stream().map(parts -> status(parts, now)).toList();
+    }
+
+    @Override
+    public int workers(String name) {
+        String observer = checked(name);
+        return driver.await(engine -> Headcount.of(engine, observer));
     }
 
     @Override

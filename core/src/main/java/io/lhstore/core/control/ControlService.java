@@ -11,6 +11,7 @@ import io.lhstore.protocol.RecoveryPlans;
 import io.lhstore.protocol.TablePages;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Archive;
+import io.lhstore.protocol.wire.Enlist;
 import io.lhstore.protocol.wire.Holdup;
 import io.lhstore.protocol.wire.Listing;
 import io.lhstore.protocol.wire.RecoveryPlan;
@@ -80,7 +81,7 @@ public final class ControlService implements Service {
     @Override
     public void serve(Call call) {
         if (call.request().hasEnlist()) {
-            call.reply(Response.newBuilder().setCrew(crews.enlist(call.request().getEnlist(), context.now())));
+            enlist(call);
             return;
         }
         if (call.request().hasFetchTable()) {
@@ -97,6 +98,17 @@ public final class ControlService implements Service {
             return;
         }
         desk.serve(call);
+    }
+
+    /** An import relies on a mere count, and a former leader's lacks those who have turned to its successor. */
+    private void enlist(Call call) {
+        Enlist enlist = call.request().getEnlist();
+        Runnable answer = () -> call.reply(Response.newBuilder().setCrew(crews.enlist(enlist, context.now())));
+        if (enlist.getWorker() == 0) {
+            tenure.confirm(answer);
+        } else {
+            answer.run();
+        }
     }
 
     @Override
