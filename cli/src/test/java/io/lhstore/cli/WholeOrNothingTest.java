@@ -124,6 +124,22 @@ class WholeOrNothingTest {
     }
 
     @Test
+    void soAreThoseOfACombinerThatIsDefinedAfterTheImport() {
+        Combiner sums = combiner("later");
+        Key hub = Key.of("later hub");
+        write(tx -> sums.add(tx, hub, 7));
+        cli.run("export", "later.jsonl", "--row-prefix", "combiner:later:").ok();
+        store.admin().sweeps().run(Sweep.Task.delete().rowPrefix("combiner:later:"));
+        store.observers().drop("later");
+
+        cli.run("import", "later.jsonl").ok();
+        sums.define();
+        fold(sums);
+
+        assertThat(count(sums, hub)).isEqualTo(7);
+    }
+
+    @Test
     void aWorkerFoldsNothingIntoNumbersThatALaterFileOverwrites() throws InterruptedException {
         Combiner sums = combiner("parts");
         Key hub = Key.of("parts hub");

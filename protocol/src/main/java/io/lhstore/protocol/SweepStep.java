@@ -23,7 +23,8 @@ public interface SweepStep {
 
     int mostKeys();
 
-    boolean isObserver(String name);
+    /** Whether buckets take a trigger for a whole queue of that combiner. */
+    boolean mayNotify(String combiner);
 
     /** So many reads or prewrites are about to be sent. */
     void sending(int requests);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.engine.Backlogs;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -17,6 +16,7 @@ import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.World;
 import java.util.List;
 import org.jspecify.annotations.NullMarked;
+import org.junit.jupiter.api.Test;
 
 /** The additions that a rewind puts back into a combiner's queue must be folded again. */
 @NullMarked
@@ -24,7 +24,7 @@ class RewoundAdditionsTest extends SweepScript {
     private static final List<String> RECORD = List.of("combiner:sums:0/record");
     private static final ByteString QUEUES = ByteString.copyFromUtf8("combiner:");
 
-    @KnownIssue("the queues that are notified")
+    @Test
     void aFormerLeaderThatHasNotHeardOfTheDefinitionPutsThemBack() {
         controlNodes = 3;
         start(3, 1);
@@ -40,9 +40,7 @@ class RewoundAdditionsTest extends SweepScript {
         Hold<PeerMessage> tables =
                 hold(PeerMessage.class, PeerMessage::hasDirective).to(former.port());
         Hold<RaftMessage> entries = hold(RaftMessage.class, _ -> true).from(former.port());
-        send(Request.newBuilder()
-                .setAdmin(AdminRequest.newBuilder()
-                        .setDefineObserver(ObserverDefinition.newBuilder().setName("sums"))));
+        define();
         eventually("its successor has the definition", () -> backlog().getObserversCount() == 1);
         entries.stopCatching();
         world.run(200 * World.MILLI);
@@ -58,6 +56,28 @@ class RewoundAdditionsTest extends SweepScript {
         assertThat(backlog().getObservers(0).getPending())
                 .as("the queues that are notified")
                 .isOne();
+    }
+
+    @Test
+    void theyComeBackWithoutADefinitionAndAreFoundByALaterOne() {
+        start(3, 1);
+        store("1", RECORD);
+        long before = timestamp();
+        end(submit(task(Action.DELETE).setRowPrefix(QUEUES)));
+        end(submit(task(Action.REWIND).setRowPrefix(QUEUES).setTo(before)));
+        assertThat(values(RECORD)).containsExactly("1");
+        assertThat(Backlogs.isEmpty(List.of(backlog()))).isTrue();
+
+        define();
+        seconds(3);
+
+        assertThat(backlog().getObservers(0).getPending()).isOne();
+    }
+
+    private void define() {
+        send(Request.newBuilder()
+                .setAdmin(AdminRequest.newBuilder()
+                        .setDefineObserver(ObserverDefinition.newBuilder().setName("sums"))));
     }
 
     private BucketBacklog backlog() {

@@ -2,7 +2,7 @@ package io.lhstore.cli.bulk;
 
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.Key;
-import io.lhstore.client.Observers;
+import io.lhstore.client.RefusedException;
 import io.lhstore.client.Store;
 import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.Limits;
@@ -53,14 +53,21 @@ final class ImportedQueues {
 
     /** After the last commit, so that no imported number overwrites a fold. One that is defined later looks by itself. */
     void notifyCombiners() {
-        if (byCombiner.isEmpty()) {
-            return;
-        }
-        for (Observers.Definition observer : store.observers().definitions()) {
+        byCombiner.forEach(this::trigger);
+    }
+
+    /** Even if it seems undefined: a queue's bucket may be the first to know better, and have looked already. */
+    private void trigger(String combiner, Set<Key> queues) {
+        try {
             store.transact(tx -> {
-                byCombiner.getOrDefault(observer.name(), Set.of()).forEach(queue -> tx.trigger(observer.name(), queue));
-                return observer;
+                queues.forEach(queue -> tx.trigger(combiner, queue));
+                return combiner;
             });
+        } catch (RefusedException e) {
+            // Nodes up to 0.3.0 refuse the trigger of an observer that is not defined.
+            if (store.observers().definitions().stream().anyMatch(observer -> observer.name().equals(combiner))) {
+                throw e;
+            }
         }
     }
 }

@@ -166,10 +166,10 @@ final class SweepSteps {
             }
         }
 
-        /** Additions that come back must be folded again. A combiner that is defined later looks for them itself. */
+        /** Additions that come back must be folded again. This node may not have heard of their combiner's definition. */
         private void notifyCombiner(byte[] row) {
             String combiner = CombinerQueues.ownerOf(row);
-            if (combiner != null && step.isObserver(combiner)) {
+            if (combiner != null && step.mayNotify(combiner)) {
                 writes.delete(Notices.trigger(combiner, Keys.encode(row, new byte[0]), start));
             }
         }

@@ -9,6 +9,7 @@ import io.lhstore.core.oracle.OracleWatch;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.settings.Counter;
+import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.SweepMarks;
 import io.lhstore.protocol.wire.BucketBacklog;
@@ -135,7 +136,7 @@ public final class BucketJobs implements Pending.Watcher {
             if (tenure.context().layout.observers().getBirthsOrDefault(Notices.observer(key), 0) > proposedVersion) {
                 followDefinitions();
             }
-            if (!pending.isDefined(Notices.observer(key))) {
+            if (!pending.isDefined(Notices.observer(key)) && !CombinerQueues.isForWholeQueue(key)) {
                 prewrite.reply(Code.INVALID, "no observer is named " + Notices.observer(key) + ": define it first");
             }
         } else if (pending.isLocked(key)) {

@@ -10,6 +10,7 @@ import io.lhstore.core.runtime.TimeShare;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.txn.BucketServices;
+import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.SweepStep;
@@ -292,9 +293,10 @@ final class Pass {
         }
 
         @Override
-        public boolean isObserver(String name) {
-            return context.layout.observers().getObserversList().stream()
-                    .anyMatch(observer -> observer.getName().equals(name));
+        public boolean mayNotify(String combiner) {
+            return context.layout.featureLevel() >= CombinerQueues.UNDEFINED_TRIGGERS_LEVEL
+                    || context.layout.observers().getObserversList().stream()
+                            .anyMatch(observer -> observer.getName().equals(combiner));
         }
 
         @Override
