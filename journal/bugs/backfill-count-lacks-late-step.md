@@ -1,4 +1,4 @@
-# A backfill's count can lack a former leader's step (open)
+# A backfill's count can lack a former leader's step
 
 **Found by** the simulator: seed 100023 on 411215b8, during work on 0.4.0.
 
@@ -7,8 +7,10 @@
 **Cause.** A step reads its page at a start that can be a second old, or is a former leader's. It then sees a key as due that the bucket's leader has already found rewritten, and reported its part without.
 A deletion would meet a conflict there. A backfill writes only a trigger, which conflicts with no write of its key.
 
-**Fix.** Not tried. The prewrite of a backfill's trigger would have to look up its key's newest version. That is a change to the path of all commits, for a number that is only shown.
+**Fix.** The prewrite of a backfill's trigger now meets the conflicts of its key too: a lock, or a version after its start. So either the step is refused, or its lock comes before the
+writer's, and a step that sees the new version waits for it. Other triggers still never conflict. Only the leader decides this, so the log is as it was.
+A version more than five minutes after the start is no conflict: nodes up to 0.3.0 accepted such timestamps, and the backfill would never end.
 
-**Test.** `BackfillCountTest`, expected to fail.
+**Test.** `BackfillCountTest`. Its first two cases failed without the fix. The third guards the version in the future.
 
-**Cost.** None.
+**Cost.** A backfill's step is taken again, with half the keys, if one of them is written meanwhile, as a deletion's is. It may read the rows once more for each key.

@@ -3,6 +3,7 @@ package io.lhstore.protocol;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.NullMarked;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@linkplain Notices internal keys} by which a bucket knows what a sweep has committed in it. They are only ever
@@ -39,6 +40,11 @@ public final class SweepMarks {
             return 0;
         }
         return Notices.isTrigger(key) ? Math.max(0, -fromEnd(key, 1)) : isTally(key) ? fromEnd(key, 4) : 0;
+    }
+
+    /** The user's key if that is a backfill's trigger, or null. */
+    public static @Nullable ByteString backfilled(ByteString key) {
+        return job(key) != 0 && Notices.isTrigger(key) ? Notices.subject(key) : null;
     }
 
     public static long pass(ByteString tally) {

@@ -38,7 +38,8 @@ class HeadcountTest extends Script {
 
     @Test
     void aWorkerThatIsLateToEnlistWithANewLeaderIsCounted() {
-        Hold<Request> enlistments = hold(Request.class, request -> request.getEnlist().getWorker() != 0);
+        Hold<Request> enlistments =
+                hold(Request.class, request -> request.getEnlist().getWorker() != 0);
         restartLeader();
 
         CompletableFuture<Integer> count = on(someone, () -> Headcount.of(someone.engine, NAME));

@@ -65,7 +65,8 @@ final class ImportedQueues {
             });
         } catch (RefusedException e) {
             // Nodes up to 0.3.0 refuse the trigger of an observer that is not defined.
-            if (store.observers().definitions().stream().anyMatch(observer -> observer.name().equals(combiner))) {
+            if (store.observers().definitions().stream()
+                    .anyMatch(observer -> observer.name().equals(combiner))) {
                 throw e;
             }
         }

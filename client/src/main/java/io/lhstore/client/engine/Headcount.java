@@ -22,7 +22,8 @@ public final class Headcount {
                     if (response.getCode() != Response.Code.OK) {
                         throw Engine.failure(response);
                     } else if (!response.getCrew().getPartial()) {
-                        return CompletableFuture.completedFuture(response.getCrew().getSize());
+                        return CompletableFuture.completedFuture(
+                                response.getCrew().getSize());
                     } else if (engine.timers.now() + PAUSE_MILLIS >= deadline) {
                         throw new UnavailableException("timed out: the control group's new leader is still counting"
                                 + " the workers of " + observer);

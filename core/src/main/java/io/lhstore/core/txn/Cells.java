@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -157,20 +158,28 @@ final class Cells {
 
     /** Reads a small fact from the rows for a writer. When {@code done} runs, the cell has all that the read may have missed. */
     <T> void readPinned(Cell cell, Call call, Function<Rows, T> read, Consumer<T> done) {
+        readPinned(List.of(cell), call, read, done);
+    }
+
+    <T> void readPinned(List<Cell> pinned, Call call, Function<Rows, T> read, Consumer<T> done) {
         Cell.Pin pin = new Cell.Pin(call, proposals.written());
-        if (cell.pins == null) {
-            cell.pins = new ArrayList<>();
+        for (Cell cell : pinned) {
+            if (cell.pins == null) {
+                cell.pins = new ArrayList<>();
+            }
+            cell.pins.add(pin);
         }
-        cell.pins.add(pin);
         tenure.read(read, _ -> 0, result -> {
             // The pin of a call that was answered meanwhile has kept nothing.
             if (!call.isAnswered()) {
                 done.accept(result);
             }
-            if (cell.pins != null) {
-                cell.pins.remove(pin);
+            for (Cell cell : pinned) {
+                if (cell.pins != null) {
+                    cell.pins.remove(pin);
+                }
+                tidy(cell);
             }
-            tidy(cell);
         });
     }
 

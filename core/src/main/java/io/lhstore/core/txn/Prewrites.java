@@ -1,6 +1,8 @@
 package io.lhstore.core.txn;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.io.Rows;
 import io.lhstore.core.observe.BucketJobs;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
@@ -11,16 +13,23 @@ import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Excused;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.SweepMarks;
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
+import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Takes locks. A writer never waits for another: it is refused, so there are no deadlocks. */
 final class Prewrites {
     /** Locks that stay longer than they need to must not fill the memory for locks. */
     private static final int SMALL_LOCK_BYTES = 16 << 10;
+
+    /** Far more than a step of a sweep may take. */
+    private static final long LONGEST_STEP = Timestamps.ofMillis(300_000);
 
     private final Tenure tenure;
     private final Context context;
@@ -127,6 +136,9 @@ final class Prewrites {
     private void attempt(Call call, Cell cell, boolean rowsAgree) {
         Request request = call.request();
         long start = request.getTimestamp();
+        // A backfill conflicts with a write of its key as a deletion would, or a step could add to a count that is
+        // final.
+        ByteString subject = SweepMarks.backfilled(cell.key);
         if (cell.isLockedBy(start)) {
             acknowledge(call, cell.lockBatch);
         } else if (SafePoint.refuses(call, Math.max(cells.fence(), cells.oldest()), context)) {
@@ -134,9 +146,16 @@ final class Prewrites {
         } else if (conflictsInMemory(cell, request)) {
             cells.want(cell);
             cells.proposals.afterApplied(cell.lastBatch, call, () -> refuse(call));
-        } else if (!rowsAgree && cells.mayHaveChangedSince(cell.key, start)) {
+        } else if (subject != null && isWrittenSince(cells.find(subject), start)) {
+            refuse(call);
+        } else if (!rowsAgree
+                && (cells.mayHaveChangedSince(cell.key, start)
+                        || (subject != null && cells.mayHaveChangedSince(subject, start)))) {
             context.count(Counter.DISK_CONFLICT_CHECKS);
-            cells.readPinned(cell, call, rows -> rows.conflicts(cell.key, start), conflict -> {
+            List<Cell> pinned = subject == null ? List.of(cell) : List.of(cell, cells.obtain(subject));
+            Function<Rows, Boolean> conflicts =
+                    rows -> rows.conflicts(cell.key, start) || (subject != null && isRewritten(rows, subject, start));
+            cells.readPinned(pinned, call, conflicts, conflict -> {
                 if (conflict) {
                     refuse(call);
                 } else {
@@ -146,6 +165,12 @@ final class Prewrites {
         } else if (!jobs.refuses(call)) {
             acknowledge(call, cells.lock(cell, lockFor(request)));
         }
+    }
+
+    /** A version far in the future would hold a backfill up for good. The first test spares most keys the read of a value. */
+    private static boolean isRewritten(Rows rows, ByteString key, long start) {
+        Version newest = rows.conflicts(key, start) ? rows.read(key, start + LONGEST_STEP) : null;
+        return newest != null && newest.commit() > start;
     }
 
     /** An owner that hears OK may ask for a commit timestamp, and use it unchecked. */
@@ -176,11 +201,18 @@ final class Prewrites {
     }
 
     private static boolean conflictsInMemory(Cell cell, Request request) {
-        Cell.Outcome newest = cell.versionBelow(Long.MAX_VALUE);
-        return cell.lock != null
+        return isWrittenSince(cell, request.getTimestamp())
                 || Turns.excludes(cell, request.getPrewrite().getTurn())
-                || (newest != null && newest.commit > request.getTimestamp())
                 || cell.outcomeOf(request.getTimestamp()) != null;
+    }
+
+    /** Or may yet be, by its lock. */
+    private static boolean isWrittenSince(@Nullable Cell cell, long start) {
+        if (cell == null) {
+            return false;
+        }
+        Cell.Outcome newest = cell.versionBelow(Long.MAX_VALUE);
+        return cell.lock != null || (newest != null && newest.commit > start);
     }
 
     private static Command.Builder lockFor(Request request) {
