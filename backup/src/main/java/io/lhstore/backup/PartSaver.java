@@ -88,8 +88,7 @@ final class PartSaver {
                 fresh.take().forEach(gaps::add);
                 long bytes = 0;
                 for (Response.Entry entry : entries) {
-                    file.write(
-                            since == 0 ? entry : entry.toBuilder().clearCommit().build());
+                    file.write(entry);
                     bytes += PartFile.bytesOf(entry);
                 }
                 tally.add(entries.size(), bytes);

@@ -12,6 +12,7 @@ import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Backups;
 import io.lhstore.client.admin.Holds;
+import io.lhstore.client.admin.Sweep;
 import io.lhstore.server.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -79,6 +80,45 @@ class IncrementalBackupTest {
             assertThat(BackupTest.everything(store)).isEqualTo(saved);
             assertThatThrownBy(() -> backups.since(url("c")).save(url("d"))).hasMessageContaining("before a recovery");
         }
+    }
+
+    @Test
+    void aRefillLeavesOutWhatADeletionHadYetToTakeFromAnyLink() throws IOException {
+        try (LocalCluster cluster = LocalCluster.at(folder.resolve("first"))
+                        .up(LocalCluster.Options.forTests()
+                                .nodes(3)
+                                .replicas(1)
+                                .buckets(3)
+                                .retention(Duration.ofHours(1)));
+                Store store = cluster.builder().connect()) {
+            Backups backups = store.admin().backups();
+            putRows(store, "kept");
+            List<Entry> kept = BackupTest.everything(store);
+            putRows(store, "site-early");
+            backups.save(url("a"));
+            putRows(store, "site-late");
+            Sweep deletion = store.admin().sweeps().run(Sweep.Task.delete().rowPrefix("site"));
+            assertThat(backups.since(url("a")).save(url("b"), deletion.timestamp()).keys()).isEqualTo(kept.size());
+
+            cluster.kill(3);
+            Files.move(cluster.data(3), folder.resolve("lost"));
+            cluster.start(3);
+            assertThat(new Cli(folder, cluster.addresses())
+                            .run("recover", "--lost", "3", "--accept-loss", "--backup", "b")
+                            .ok())
+                    .contains("keys were loaded from the backup");
+
+            assertThat(BackupTest.everything(store)).isEqualTo(kept);
+        }
+    }
+
+    private static void putRows(Store store, String prefix) {
+        store.transact(tx -> {
+            for (int row = 0; row < 100; row++) {
+                tx.put(Key.of(prefix + row), new byte[1]);
+            }
+            return null;
+        });
     }
 
     private void restoresOnOneNode(List<Entry> saved) throws IOException {

@@ -26,11 +26,7 @@ public final class Deletions {
         }
         List<SweepPlan> lost = standing(jobs)
                 .filter(job -> job.getState() == State.DONE && RecoveryPlans.mayLack(plan, job.getSweep()))
-                .map(job -> SweepPlan.newBuilder()
-                        .setTask(ordered(job))
-                        .setTimestamp(job.getSweep().getTimestamp())
-                        .addAllRefills(job.getSweep().getRefillsList())
-                        .build())
+                .map(Deletions::reach)
                 .distinct()
                 .toList();
         List<SweepTask> undone = plan.getUndoneList().stream()
@@ -43,6 +39,27 @@ public final class Deletions {
                 .clearUndone()
                 .addAllUndone(undone)
                 .build();
+    }
+
+    /** As much of a deletion as {@link #took} needs. It is the same for each repetition. */
+    public static SweepPlan reach(ClusterJob job) {
+        return SweepPlan.newBuilder()
+                .setTask(ordered(job))
+                .setTimestamp(job.getSweep().getTimestamp())
+                .addAllRefills(job.getSweep().getRefillsList())
+                .build();
+    }
+
+    /** Whether a deletion that has ended leaves nothing of the value that the key got at that commit. */
+    public static boolean took(SweepPlan deletion, ByteString key, long commit) {
+        return (commit < deletion.getTimestamp() || deletion.getRefillsList().contains(commit))
+                && SweepPlans.takes(deletion.getTask(), key);
+    }
+
+    /** @param commit the key's in the backup, or 0 if that is unknown */
+    public static boolean leavesOut(RestorePlan refill, ByteString key, long commit) {
+        return refill.getDeletionsList().stream().anyMatch(task -> SweepPlans.takes(task, key))
+                || (commit != 0 && refill.getStraddlingList().stream().anyMatch(deletion -> took(deletion, key, commit)));
     }
 
     /** The deletions that nobody has stopped, and whose keys no rewind may have brought back. */

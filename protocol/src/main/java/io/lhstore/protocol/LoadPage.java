@@ -9,7 +9,9 @@ import io.lhstore.protocol.wire.Response;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -55,12 +57,14 @@ public final class LoadPage {
         } catch (IOException e) {
             throw new AssertionError("the array has the page's size", e);
         }
-        return Request.newBuilder()
-                .setKey(entries.get(0).getKey())
-                .setLoad(Request.Load.newBuilder()
-                        .setRound(round)
-                        .setNoticesId(noticesId)
-                        .setPage(UnsafeByteOperations.unsafeWrap(page)));
+        Request.Load.Builder load = Request.Load.newBuilder()
+                .setRound(round)
+                .setNoticesId(noticesId)
+                .setPage(UnsafeByteOperations.unsafeWrap(page));
+        if (entries.stream().anyMatch(entry -> entry.getCommit() != 0)) {
+            entries.forEach(entry -> load.addCommits(entry.getCommit()));
+        }
+        return Request.newBuilder().setKey(entries.get(0).getKey()).setLoad(load);
     }
 
     /** The index at which to go on after a bucket's answer to the entries from {@code from} on. */
@@ -72,12 +76,13 @@ public final class LoadPage {
         return next;
     }
 
-    /** The page without the entries whose keys pass the test. */
-    public static ByteString without(ByteString page, Predicate<ByteString> test) {
+    /** The page without the entries whose key and commit pass the test. A commit that the list lacks is 0. */
+    public static ByteString without(ByteString page, List<Long> commits, BiPredicate<ByteString, Long> test) {
         List<ByteString> kept = new ArrayList<>();
         LoadPage entry = new LoadPage(page);
+        Iterator<Long> commit = commits.iterator();
         for (int from = 0; entry.next(); from = entry.in.getTotalBytesRead()) {
-            if (!test.test(entry.key)) {
+            if (!test.test(entry.key, commit.hasNext() ? commit.next() : 0)) {
                 kept.add(page.substring(from, entry.in.getTotalBytesRead()));
             }
         }

@@ -24,6 +24,7 @@ import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.RestorePlan;
+import io.lhstore.protocol.wire.ScanFilter;
 import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask;
 import io.lhstore.protocol.wire.SweepTask.Action;
@@ -42,6 +43,11 @@ import org.junit.jupiter.api.Test;
 @NullMarked
 class LostSweepsFaultsTest extends SweepScript {
     private static final List<String> KEYS = keys("site", 40);
+    private static final List<String> TAKEN = KEYS.subList(2, KEYS.size());
+
+    /** These are written while a deletion runs: two again, and one for the first time. */
+    private static final List<String> SPARED = List.of(KEYS.get(0), KEYS.get(1), "site-late/");
+
     private static final long RECORDING = 1500 * World.MILLI;
 
     @Test
@@ -339,29 +345,163 @@ class LostSweepsFaultsTest extends SweepScript {
                 () -> KEYS.stream().map(Recorded::encode).allMatch(deleted::contains));
     }
 
-    @KnownIssue("the deleted keys")
+    @Test
     void aRefillLeavesOutWhatWasBeingDeletedDuringItsBackup() {
+        Backup backup = backUpDuringDeletion();
+        finishDeletion(backup);
+        loseWithoutSurvivor();
+
+        refill(backup);
+
+        assertSparedKeysLive();
+        assertThat(values(TAKEN)).as("the deleted keys").containsOnly(ABSENT);
+    }
+
+    @Test
+    void soItDoesAfterSplitsAndInEachOfSeveralRecoveries() {
+        Backup backup = backUpDuringDeletion();
+        finishDeletion(backup);
+        keys("large", 20).forEach(key -> store(".".repeat(10_000), List.of(key)));
+        eventually("it splits", () -> cluster.layout.buckets() > 1);
+        awaitRest();
+        for (int recovery = 0; recovery < 2; recovery++) {
+            loseWithoutSurvivor();
+            refill(backup);
+
+            assertSparedKeysLive();
+            assertThat(values(TAKEN)).containsOnly(ABSENT);
+        }
+    }
+
+    @Test
+    void aBackupWithoutCommitsLosesNoKeyToADeletionThatWasUnderWay() {
+        Backup backup = backUpDuringDeletion();
+        finishDeletion(backup);
+        loseWithoutSurvivor();
+
+        refill(
+                backup.timestamp,
+                backup.entries.stream()
+                        .map(entry -> entry.toBuilder().clearCommit().build())
+                        .toList());
+
+        assertSparedKeysLive();
+    }
+
+    @Test
+    void aDeletionThatWasStoppedAfterTheBackupTakesNothingFromItsRefill() {
+        Backup backup = backUpDuringDeletion();
+        order(JobOrder.newBuilder().setRound(backup.deletion.getRound()).setAbandon(true));
+        reach(backup.deletion, now -> now.getState() == State.ABANDONED);
+        backup.starts.release();
+        loseWithoutSurvivor();
+
+        refill(backup);
+
+        assertSparedKeysLive();
+        assertThat(values(TAKEN)).containsOnly("old");
+    }
+
+    @Test
+    void norDoesOneThatWasRewound() {
+        Backup backup = backUpDuringDeletion();
+        finishDeletion(backup);
+        end(submit(task(Action.REWIND).setTo(backup.timestamp)));
+        loseWithoutSurvivor();
+
+        refill(backup);
+
+        assertSparedKeysLive();
+        assertThat(values(TAKEN)).containsOnly("old");
+    }
+
+    @Test
+    void norDoesOneThatARestoreOfThatBackupHasUndone() {
+        Backup backup = backUpDuringDeletion();
+        finishDeletion(backup);
+        end(submit(task(Action.DELETE)));
+        end(submit(task(Action.DELETE).setRowPrefix(ByteString.copyFromUtf8("other"))));
+        finishLoading(beginRestore(backup.timestamp), backup.entries);
+        assertThat(values(TAKEN)).containsOnly("old");
+        loseWithoutSurvivor();
+
+        refill(backup);
+
+        assertSparedKeysLive();
+        assertThat(values(TAKEN)).containsOnly("old");
+    }
+
+    @KnownIssue("the deleted keys")
+    void aDeletionThatLastsFromTheBackupUntilTheRefillTakesItsKeys() {
+        Backup backup = backUpDuringDeletion();
+        loseWithoutSurvivor();
+
+        refill(backup);
+        backup.starts.release();
+        end(backup.deletion);
+
+        assertSparedKeysLive();
+        assertThat(values(TAKEN)).as("the deleted keys").containsOnly(ABSENT);
+    }
+
+    private record Backup(long timestamp, List<Response.Entry> entries, ClusterJob deletion, Hold<Request> starts) {}
+
+    /** The deletion has begun, and takes no step until the hold is released. */
+    private Backup backUpDuringDeletion() {
         controlNodes = 3;
         start(3, 1);
-        List<String> deleted = List.of("site1/", "site2/");
-        List<String> spared = List.of("site3/");
-        List<String> all = List.of("site1/", "site2/", "site3/");
-        store("old", deleted);
+        store("old", KEYS);
+        store("old", List.of("other/"));
         Hold<Request> starts = holdStarts();
         ClusterJob deletion = submit(task(Action.DELETE));
         reach(deletion, now -> now.getSweep().getStage() == SweepPlan.Stage.SWEEPING);
-        store("old", spared);
-        long backup = timestamp();
-        assertThat(values(all)).containsOnly("old");
-        starts.release();
-        end(deletion);
-        assertThat(values(all)).containsExactly(ABSENT, ABSENT, "old");
-        loseWithoutSurvivor();
+        store("new", SPARED);
+        long timestamp = timestamp();
+        List<Response.Entry> entries = scan(timestamp);
+        assertThat(entries).hasSize(TAKEN.size() + SPARED.size() + 1);
+        return new Backup(timestamp, entries, deletion, starts);
+    }
 
-        refill(Range.ALL, backup, all);
+    private List<Response.Entry> scan(long timestamp) {
+        List<Response.Entry> entries = new ArrayList<>();
+        for (ByteString from = Keys.startOf(0); !from.isEmpty(); ) {
+            Response page = send(Request.newBuilder()
+                    .setKey(from)
+                    .setTimestamp(timestamp)
+                    .setScan(Request.Scan.newBuilder()
+                            .setFilter(ScanFilter.newBuilder().setDated(true))));
+            entries.addAll(page.getEntriesList());
+            from = page.getResume();
+        }
+        return entries;
+    }
 
-        assertThat(values(spared)).containsOnly("old");
-        assertThat(values(deleted)).as("the deleted keys").containsOnly(ABSENT);
+    private void finishDeletion(Backup backup) {
+        backup.starts.release();
+        end(backup.deletion);
+        assertSparedKeysLive();
+        assertThat(values(TAKEN)).containsOnly(ABSENT);
+    }
+
+    private void assertSparedKeysLive() {
+        assertThat(values(SPARED)).containsOnly("new");
+        assertThat(values(List.of("other/"))).containsOnly("old");
+    }
+
+    private void refill(Backup backup) {
+        refill(backup.timestamp, backup.entries);
+    }
+
+    private void refill(long backup, List<Response.Entry> entries) {
+        finishLoading(beginRefill(Range.ALL, backup), entries);
+    }
+
+    private void finishLoading(ClusterJob job, List<Response.Entry> entries) {
+        for (int from = 0; from < entries.size(); ) {
+            from = LoadPage.resumeAt(entries, from, send(LoadPage.request(entries, from, job.getRound())));
+        }
+        order(JobOrder.newBuilder().setRound(job.getRound()).setFinish(JobProgress.getDefaultInstance()));
+        end(job);
     }
 
     @Test

@@ -140,9 +140,9 @@ public final class Copying {
         }
     }
 
-    /** The caller keeps the timestamp readable. */
+    /** The caller keeps the timestamp readable. Each entry has its commit, unless a node before 0.4.0 gave it. */
     public Pager pages(long timestamp, Scan scan) {
-        return ScanPages.of(driver, timestamp, scan);
+        return ScanPages.dated(driver, timestamp, scan);
     }
 
     /** The same for {@code Snapshot.changes}. Each entry has its commit, and says whether it is a deletion. */

@@ -38,6 +38,9 @@ public final class ScanPages implements Pager.Pages {
     /** Null for a plain scan. */
     private final Request.@Nullable Scan changes;
 
+    /** A plain scan's entries have their commits too. */
+    private final boolean dated;
+
     /** The positions of one stretch differ only in these bits. */
     private final long stretchMask;
 
@@ -45,15 +48,16 @@ public final class ScanPages implements Pager.Pages {
     private volatile @Nullable Range skipped;
 
     ScanPages(Driver driver, long timestamp, Scan scan) {
-        this(driver, timestamp, scan, null, Byte.SIZE);
+        this(driver, timestamp, scan, null, false, Byte.SIZE);
     }
 
-    private ScanPages(Driver driver, long timestamp, Scan scan, Request.@Nullable Scan changes, int level) {
+    private ScanPages(Driver driver, long timestamp, Scan scan, Request.@Nullable Scan changes, boolean dated, int level) {
         stretchMask = -1L >>> level;
         this.driver = driver;
         this.timestamp = timestamp;
         this.scan = scan;
         this.changes = changes;
+        this.dated = dated;
     }
 
     /** See {@code Snapshot.changes}. Each entry has its commit, and says whether it is a deletion. */
@@ -66,7 +70,7 @@ public final class ScanPages implements Pager.Pages {
                 Request.Scan.newBuilder().setSince(since).setKeysOnly(keysOnly).build();
         int buckets = driver.await(engine -> CompletableFuture.completedFuture(engine.image()));
         int level = Math.max(Lh.level(buckets), ScanFilters.isRecent(since, timestamp) ? 0 : LEVEL_FOR_MANY);
-        ScanPages pages = new ScanPages(driver, timestamp, scan, changes, level);
+        ScanPages pages = new ScanPages(driver, timestamp, scan, changes, false, level);
         return Pager.sparse(pages, pages.stretches(), scan.from());
     }
 
@@ -84,8 +88,8 @@ public final class ScanPages implements Pager.Pages {
         return ScanFilters.last(scan.filter(), Keys.position(key) | stretchMask);
     }
 
-    public static Pager of(Driver driver, long timestamp, Scan scan) {
-        return new Pager(new ScanPages(driver, timestamp, scan), prefixes(scan), scan.from());
+    public static Pager dated(Driver driver, long timestamp, Scan scan) {
+        return new Pager(new ScanPages(driver, timestamp, scan, null, true, Byte.SIZE), prefixes(scan), scan.from());
     }
 
     /** The first bytes of its keys. */
@@ -106,7 +110,7 @@ public final class ScanPages implements Pager.Pages {
             return CompletableFuture.completedFuture(skip(from, lost, gaps));
         }
         Request.Builder request = Request.newBuilder().setKey(from).setTimestamp(timestamp);
-        ScanFilter filter = scan.filter().toBuilder().setLast(lastOf(from)).build();
+        ScanFilter filter = scan.filter().toBuilder().setLast(lastOf(from)).setDated(dated).build();
         (changes == null
                         ? request.getScanBuilder().setPrefix(prefix)
                         : request.getChangesBuilder().mergeFrom(changes))

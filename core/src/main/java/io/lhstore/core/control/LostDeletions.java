@@ -56,12 +56,14 @@ final class LostDeletions {
                 continue;
             }
             List<SweepTask> deletions = since(job.getRestore().getBackupTimestamp());
-            // A round's list is final once the table shows it, so that every page is loaded alike.
+            List<SweepPlan> straddling = straddling(job.getRestore());
+            // A round's lists are final once the table shows them, so that every page is loaded alike.
             if (known == null
                     || known.getRound() != job.getRound()
                     || known.getRestore().getTimestamp() == 0) {
-                job.getRestoreBuilder().clearDeletions().addAllDeletions(deletions);
-            } else if (!deletions.containsAll(job.getRestore().getDeletionsList())) {
+                job.getRestoreBuilder().clearDeletions().addAllDeletions(deletions).clearStraddling().addAllStraddling(straddling);
+            } else if (!deletions.containsAll(job.getRestore().getDeletionsList())
+                    || !straddling.containsAll(job.getRestore().getStraddlingList())) {
                 jobs.startOver(job, "a deletion whose keys it left out may have been rewound");
             }
         }
@@ -82,12 +84,27 @@ final class LostDeletions {
     }
 
     /** One that still runs deletes the refilled keys itself, so that observers hear of it. */
-    private List<SweepTask> since(long backup) {
+    private Stream<ClusterJob> ended() {
         return Deletions.standing(all().toList())
                 .filter(job ->
-                        job.getState() == State.DONE || job.getSweep().getTask().getAgain())
-                .filter(job -> holdsFor(job.getSweep(), backup))
+                        job.getState() == State.DONE || job.getSweep().getTask().getAgain());
+    }
+
+    private List<SweepTask> since(long backup) {
+        return ended().filter(job -> holdsFor(job.getSweep(), backup))
                 .map(Deletions::ordered)
+                .distinct()
+                .toList();
+    }
+
+    /** The commits in another cluster's backup say nothing about this one's deletions. */
+    private List<SweepPlan> straddling(RestorePlan refill) {
+        long backup = refill.getBackupTimestamp();
+        return ended().filter(job -> refill.getOwn()
+                        && job.getSweep().getTimestamp() <= backup
+                        && backup < SweepPlans.end(job.getSweep())
+                        && Deletions.outlasts(job.getSweep(), all().toList()))
+                .map(Deletions::reach)
                 .distinct()
                 .toList();
     }

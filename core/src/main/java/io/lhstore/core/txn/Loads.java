@@ -8,11 +8,11 @@ import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Deletions;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Restorations;
-import io.lhstore.protocol.SweepPlans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
@@ -69,9 +69,9 @@ final class Loads {
         LoadPage entries = new LoadPage(whole);
         ByteString page = whole.substring(0, entries.skipWhile(key -> range.contains(Keys.position(key))));
         ByteString resume = entries.key();
-        if (plan.getDeletionsCount() > 0) {
+        if (plan.getDeletionsCount() > 0 || plan.getStraddlingCount() > 0) {
             page = LoadPage.without(
-                    page, key -> plan.getDeletionsList().stream().anyMatch(task -> SweepPlans.takes(task, key)));
+                    page, call.request().getLoad().getCommitsList(), (key, commit) -> Deletions.leavesOut(plan, key, commit));
         }
         // The page's notices may be for observers that this table is the first to have.
         jobs.tick();

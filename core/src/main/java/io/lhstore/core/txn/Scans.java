@@ -232,7 +232,7 @@ public final class Scans {
                     .setKey(version.key())
                     .setValue(Objects.requireNonNullElse(version.value(), ByteString.EMPTY))
                     .setDeleted(version.value() == null)
-                    .setCommit(request.hasChanges() ? version.commit() : 0));
+                    .setCommit(request.hasChanges() || filter.getDated() ? version.commit() : 0));
         }
         for (ByteString key : undecided) {
             if (isBefore(key, resume)) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Availability;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.protocol.Deletions;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Notices;
@@ -39,10 +40,7 @@ final class Sweeping {
         return deletions.isEmpty()
                 ? NONE_HIDDEN
                 : version -> version.value() != null
-                        && deletions.stream()
-                                .anyMatch(deletion -> (version.commit() < deletion.getTimestamp()
-                                                || deletion.getRefillsList().contains(version.commit()))
-                                        && SweepPlans.takes(deletion.getTask(), version.key()));
+                        && deletions.stream().anyMatch(deletion -> Deletions.took(deletion, version.key(), version.commit()));
     }
 
     /** Whether the lock of that key may yet change the ledger on which a sweep's page is based. */
