@@ -8,6 +8,7 @@ import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.RecoveryPlan;
+import io.lhstore.protocol.wire.RetiredJob;
 import io.lhstore.protocol.wire.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,10 +20,14 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A copy of the placement table, kept current with deltas. Version 0 is empty. Not thread-safe. */
 public final class Layout {
+    /** So many jobs are remembered after they have left the table. It is part of the log's format. */
+    public static final int MOST_RETIRED = 1024;
+
     /** Followers of the table are mostly one or two versions behind, and ask for the same few deltas. */
     private static final int CACHED_DELTAS = 8;
 
@@ -44,6 +49,9 @@ public final class Layout {
     /** By number, and so by version. */
     private final List<Listing> listings = new ArrayList<>();
 
+    /** By version, and without a gap: a deletion must never be known without a later rewind of it. */
+    private final List<RetiredJob> retired = new ArrayList<>();
+
     private Placements placements = new Placements(1);
     private Excused excused = Excused.NONE;
     private final Map<Long, Table> deltas = new HashMap<>();
@@ -57,14 +65,18 @@ public final class Layout {
         if (version() == 0 || Generations.isReplaced(version(), table.getVersion())) {
             members.clear();
             listings.clear();
+            retired.clear();
             memberVersions = new long[0];
             placements = new Placements(table.getParameters().getReplicas());
         }
+        table.getRetiredList().stream().filter(job -> job.getVersion() > version()).forEach(retired::add);
+        retired.subList(0, Math.max(0, retired.size() - MOST_RETIRED)).clear();
         header = table.toBuilder()
                 .clearSince()
                 .clearMembers()
                 .clearRecovery()
                 .clearListings()
+                .clearRetired()
                 .clearPlacements()
                 .clearPackedPlacements()
                 .build();
@@ -96,6 +108,7 @@ public final class Layout {
     public Table since(long version) {
         return delta(version, 0, Integer.MAX_VALUE, Integer.MAX_VALUE)
                 .addAllListings(listings.subList(firstListingAfter(version), listings.size()))
+                .addAllRetired(retiredAfter(version))
                 .build();
     }
 
@@ -117,9 +130,13 @@ public final class Layout {
         return isShared(version, page) ? deltas.computeIfAbsent(version, make) : make.apply(version);
     }
 
-    /** As {@link #page}, but the last one leads on to the listings, which every node keeps. */
+    /** As {@link #page}, with what only nodes keep: the first has the retired jobs, and the last leads on to the listings. */
     public Table pageForNode(long version, int page, int most) {
         Table table = page(version, page, most);
+        List<RetiredJob> jobs = page == 0 ? retiredAfter(version) : List.of();
+        if (!jobs.isEmpty()) {
+            table = table.toBuilder().addAllRetired(jobs).build();
+        }
         int listing = firstListingAfter(version);
         return page < TablePages.LISTINGS && table.getNextPage() == 0 && listing < listings.size()
                 ? table.toBuilder().setNextPage(TablePages.LISTINGS + listing).build()
@@ -136,8 +153,16 @@ public final class Layout {
     }
 
     private int firstListingAfter(long version) {
-        int first = listings.size();
-        while (first > 0 && listings.get(first - 1).getVersion() > version) {
+        return firstAfter(version, listings, Listing::getVersion);
+    }
+
+    private List<RetiredJob> retiredAfter(long version) {
+        return retired.subList(firstAfter(version, retired, RetiredJob::getVersion), retired.size());
+    }
+
+    private static <T> int firstAfter(long version, List<T> entries, ToLongFunction<T> versionOf) {
+        int first = entries.size();
+        while (first > 0 && versionOf.applyAsLong(entries.get(first - 1)) > version) {
             first--;
         }
         return first;
@@ -151,7 +176,7 @@ public final class Layout {
     /** All of it, as small as every node of the cluster can read it. */
     public Table whole() {
         return featureLevel() >= 2
-                ? delta(0, 0, 0, Integer.MAX_VALUE).addAllListings(listings).build()
+                ? delta(0, 0, 0, Integer.MAX_VALUE).addAllListings(listings).addAllRetired(retired).build()
                 : since(0);
     }
 

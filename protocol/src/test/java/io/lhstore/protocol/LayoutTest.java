@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.Placement;
+import io.lhstore.protocol.wire.RetiredJob;
 import io.lhstore.protocol.wire.Table;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -54,6 +56,30 @@ class LayoutTest {
             assertThat(copy.since(0).getPlacementsList()).containsExactlyElementsOf(expected.values());
             assertThat(copy.members()).containsExactlyElementsOf(source.members());
         }
+    }
+
+    @Test
+    void nodesThatFollowAtAnyPaceHaveTheLastRetiredJobsWithoutAGap() {
+        Random random = new Random(1);
+        Layout source = new Layout();
+        List<Layout> nodes = Stream.generate(Layout::new).limit(20).toList();
+        List<RetiredJob> all = new ArrayList<>();
+        for (long version = 1; version <= 2000; version++) {
+            Table.Builder change = change(version).setFeatureLevel(4);
+            for (int left = random.nextInt(3); left > 0; left--) {
+                change.addRetiredBuilder().setVersion(version).getJobBuilder().setId(all.size() + left);
+            }
+            all.addAll(change.getRetiredList());
+            source.apply(change.build());
+            Layout from = random.nextBoolean() ? source : nodes.get(random.nextInt(nodes.size()));
+            Layout to = nodes.get(random.nextInt(nodes.size()));
+            to.apply(from.pageForNode(Math.max(0, to.version() - random.nextInt(3)), 0, 100));
+
+            List<RetiredJob> due = all.stream().filter(job -> job.getVersion() <= to.version()).toList();
+            assertThat(to.whole().getRetiredList())
+                    .isEqualTo(due.subList(Math.max(0, due.size() - Layout.MOST_RETIRED), due.size()));
+        }
+        assertThat(source.page(0, 0, 100).getRetiredList()).as("a client's").isEmpty();
     }
 
     @Test

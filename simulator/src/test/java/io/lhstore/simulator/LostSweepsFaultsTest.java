@@ -54,8 +54,7 @@ class LostSweepsFaultsTest extends SweepScript {
     void aSurvivorNeverShowsTheKeysOfADeletionThatItMissed() {
         Hold<Request> starts = loseBucketAfter(() -> {
             end(submit(task(Action.DELETE)));
-            // The table keeps only the last few.
-            IntStream.range(0, 8).forEach(_ -> end(submit(task(Action.DELETE).setDryRun(true))));
+            pushOutOfTable();
         });
 
         long early = timestamp();
@@ -183,19 +182,100 @@ class LostSweepsFaultsTest extends SweepScript {
         assertThat(values(KEYS)).as("the deleted keys").containsOnly(ABSENT);
     }
 
-    @KnownIssue("the deleted keys")
+    @Test
     void soDoesOneThatHasLeftTheTable() {
         loseBucketAfter(
                         () -> {
                             end(submit(task(Action.DELETE)));
-                            IntStream.range(0, 8)
-                                    .forEach(_ -> end(submit(task(Action.DELETE).setDryRun(true))));
+                            pushOutOfTable();
                         },
                         true)
                 .release();
 
         seconds(10);
         assertThat(values(KEYS)).as("the deleted keys").containsOnly(ABSENT);
+        assertThat(values(List.of("other/"))).containsExactly("old");
+    }
+
+    @Test
+    void butNotOneWhoseRewindHasLeftTheTableToo() {
+        loseBucketAfter(
+                        () -> {
+                            long before = timestamp();
+                            end(submit(task(Action.DELETE)));
+                            pushOutOfTable();
+                            end(submit(task(Action.REWIND).setTo(before)));
+                            pushOutOfTable();
+                        },
+                        true)
+                .release();
+
+        seconds(10);
+        assertThat(values(KEYS)).containsOnly("old");
+    }
+
+    @Test
+    void norOneThatWasStopped() {
+        loseBucketAfter(
+                        () -> {
+                            Hold<Request> starts = holdStarts();
+                            ClusterJob deletion = submit(task(Action.DELETE));
+                            reach(deletion, now -> now.getSweep().getStage() == SweepPlan.Stage.SWEEPING);
+                            stop(deletion);
+                            starts.release();
+                            pushOutOfTable();
+                        },
+                        true)
+                .release();
+
+        seconds(10);
+        assertThat(values(KEYS)).containsOnly("old");
+    }
+
+    @Test
+    void anOldDeletionOutlastsTwoControlGroupsAndARestartOfAllNodesButTakesNoLaterKey() {
+        controlNodes = 5;
+        start(3, 1);
+        store("old", KEYS);
+        store("old", List.of("other/"));
+        long early = timestamp();
+        List<Response.Entry> before = scan(early);
+        end(submit(task(Action.DELETE)));
+        store("new", SPARED);
+        long late = timestamp();
+        List<Response.Entry> after = scan(late);
+        pushOutOfTable();
+        seconds(5);
+        cluster.hosts().forEach(Host::crash);
+        cluster.hosts().forEach(Host::start);
+        awaitRest();
+
+        for (int loss = 0; loss < 2; loss++) {
+            List<Host> doomed = new ArrayList<>(followers(Groups.CONTROL));
+            doomed.add(leader(Groups.CONTROL));
+            doomed.forEach(Script::restartEmpty);
+            seconds(5);
+            new Rescuer(cluster).recover();
+            awaitRest();
+            assertSparedKeysLive();
+        }
+
+        loseWithoutSurvivor();
+        refill(late, after);
+        assertSparedKeysLive();
+        loseWithoutSurvivor();
+        refill(early, before);
+        assertThat(values(KEYS)).containsOnly(ABSENT);
+        assertThat(values(List.of("other/"))).containsExactly("old");
+    }
+
+    private void pushOutOfTable() {
+        IntStream.range(0, 8).forEach(_ -> end(submit(task(Action.DELETE).setDryRun(true))));
+    }
+
+    private void stop(ClusterJob job) {
+        order(JobOrder.newBuilder().setRound(job.getRound()).setAbandon(true));
+        reach(job, now -> now.getState() == State.ABANDONED);
     }
 
     @Test
@@ -391,8 +471,7 @@ class LostSweepsFaultsTest extends SweepScript {
     @Test
     void aDeletionThatWasStoppedAfterTheBackupTakesNothingFromItsRefill() {
         Backup backup = backUpDuringDeletion();
-        order(JobOrder.newBuilder().setRound(backup.deletion.getRound()).setAbandon(true));
-        reach(backup.deletion, now -> now.getState() == State.ABANDONED);
+        stop(backup.deletion);
         backup.starts.release();
         loseWithoutSurvivor();
 

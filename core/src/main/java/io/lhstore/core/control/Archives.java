@@ -1,5 +1,6 @@
 package io.lhstore.core.control;
 
+import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.wire.Archive;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Receipt;
@@ -8,12 +9,12 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 
-/** The part of the control group's state that is not in the table, since no other node needs it. */
+/** The part of the control group's state that is not in the table. Other nodes have only a copy of its jobs, for a recovery. */
 final class Archives {
     /** Every replica must forget at the same points, so these are part of the log's format. */
     static final int MOST_RECEIPTS = 4096;
 
-    private static final int MOST_JOBS = 1024;
+    private static final int MOST_JOBS = Layout.MOST_RETIRED;
 
     private final Deque<Receipt> receipts = new ArrayDeque<>();
     private final Deque<ClusterJob> jobs = new ArrayDeque<>();

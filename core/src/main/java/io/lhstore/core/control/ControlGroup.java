@@ -22,9 +22,21 @@ public final class ControlGroup implements Machine {
 
     @Override
     public void apply(ByteString command, Replica replica) {
-        if (!apply(Messages.parse(Table.parser(), command))) {
+        if (!apply(withRetired(Messages.parse(Table.parser(), command)))) {
             throw new IllegalStateException("a change does not follow table version " + layout.version());
         }
+    }
+
+    /** So that every node hears of the jobs that the change archives. */
+    private static Table withRetired(Table change) {
+        if (change.getArchive().getJobsCount() == 0) {
+            return change;
+        }
+        Table.Builder table = change.toBuilder();
+        change.getArchive()
+                .getJobsList()
+                .forEach(job -> table.addRetiredBuilder().setVersion(change.getVersion()).setJob(job));
+        return table.build();
     }
 
     private boolean apply(Table table) {

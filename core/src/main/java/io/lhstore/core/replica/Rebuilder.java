@@ -25,6 +25,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -161,12 +162,13 @@ public final class Rebuilder {
 
     /** Every entry is given as changed, since a node may have followed the lost history further than this one. */
     private Table table() {
-        Table.Builder table = context.layout.since(0).toBuilder()
-                .setVersion(first)
-                .setRecovery(Deletions.listedIn(
-                        RecoveryPlans.succeed(context.layout, plan),
-                        context.layout.jobs(),
-                        context.layout.featureLevel()));
+        Table.Builder table = context.layout.since(0).toBuilder().setVersion(first);
+        table.getRetiredBuilderList()
+                .forEach(retired -> table.getArchiveBuilder().addJobs(retired.setVersion(first).getJob()));
+        table.setRecovery(Deletions.listedIn(
+                RecoveryPlans.succeed(context.layout, plan),
+                Stream.concat(table.getArchive().getJobsList().stream(), context.layout.jobs().stream()).toList(),
+                context.layout.featureLevel()));
         ForgottenOrders.allowFor(table, context.clock.wall());
         if (context.layout.featureLevel() >= OBSERVERS_LEVEL) {
             // A replica that the plan knows nothing of may have logged later definitions.
