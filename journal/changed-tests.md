@@ -133,3 +133,4 @@ Model testers who had not written them read the changes since 411215b8.
 | `ThreadPriorityTest` | It runs alone. It had once counted a fifth thread of RocksDB's name, probably another test's. | As strict. |
 | `test_faults.py` | It gained checks. | As strict. |
 | `OldRestoreTest` | Its jobs have a phase, and one case is new. | As strict for the states that can occur. |
+| `LostSweepsFaultsTest`, a backup during a deletion | It lost its mark, as did the case of an old deletion. It refills from a scan with commits, as a backup now does, and no longer from made-up entries. | Stricter: it also has keys that are written again, and one outside the prefix. |

@@ -20,22 +20,20 @@ To repeat them without hiding lost: the keys would be readable for as long as a 
 
 Refilled keys all count as new, so there the bucket leaves them out as it loads: every key in a backup is older than a deletion that began after it. The restore's count of keys includes them.
 
-A rebuilt control group lists those of its table. A rewind that it has forgotten is one more write of the period in doubt.
+A rebuilt control group lists those of its table, and [those that have left it](rebuilt-control-forgets-deletes.md). A rewind that it has forgotten is one more write of the period in doubt.
 
 It leaves out what it can't know to be wanted, and the report names those as before:
 
 | case | why |
 |---|---|
 | A rewind may have brought the keys back | The survivor or the backup may have the only right values. |
-| The control group is lost too, and the deletion has left the table | Its archive is lost. A surviving replica's could be handed over in the plan, which was not tried: it needs a new part of the protocol, and a stale archive may lack a later rewind. |
 | The control group is lost before the other nodes hear of the deletion's end | Their table can't tell it from one that was stopped. The report names it as stopped. That now takes [2 s in which none can be told](deletion-done-before-nodes-hear.md). |
-| The backup was taken during the deletion | A full backup has no commit timestamps, so a key that the deletion spared looks like one that it had yet to reach. |
+| The backup was taken during the deletion, and has no commits, or the deletion still runs | [The other cases are fixed](refill-from-backup-during-delete.md). |
 | Expiry rules | One that runs deletes a survivor's keys again. Refilled keys count as new, as restored ones do. |
 
 ## Test
 
-`LostSweepsFaultsTest`: without the fix, the survivor and the refill had all the keys. `aDeletionThatWasRewoundIsNotRepeated` guards the exception, and the cases of a lost archive, of an end that nobody heard of and of a backup during the deletion are expected to fail.
-The latter needs each key's commit timestamp in the backup and in the load, which was not tried.
+`LostSweepsFaultsTest`: without the fix, the survivor and the refill had all the keys. `aDeletionThatWasRewoundIsNotRepeated` guards the exception, and the cases of an end that nobody heard of and of a deletion that lasts from the backup to the refill are expected to fail.
 
 ## Cost
 

@@ -98,7 +98,10 @@ class IncrementalBackupTest {
             backups.save(url("a"));
             putRows(store, "site-late");
             Sweep deletion = store.admin().sweeps().run(Sweep.Task.delete().rowPrefix("site"));
-            assertThat(backups.since(url("a")).save(url("b"), deletion.timestamp()).keys()).isEqualTo(kept.size());
+            assertThat(backups.since(url("a"))
+                            .save(url("b"), deletion.timestamp())
+                            .keys())
+                    .isEqualTo(kept.size());
 
             cluster.kill(3);
             Files.move(cluster.data(3), folder.resolve("lost"));

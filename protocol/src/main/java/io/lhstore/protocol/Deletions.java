@@ -56,10 +56,11 @@ public final class Deletions {
                 && SweepPlans.takes(deletion.getTask(), key);
     }
 
-    /** @param commit the key's in the backup, or 0 if that is unknown */
+    /** Whether the refill does not load that key. The commit is the one in the backup, or 0 if that is unknown. */
     public static boolean leavesOut(RestorePlan refill, ByteString key, long commit) {
         return refill.getDeletionsList().stream().anyMatch(task -> SweepPlans.takes(task, key))
-                || (commit != 0 && refill.getStraddlingList().stream().anyMatch(deletion -> took(deletion, key, commit)));
+                || (commit != 0
+                        && refill.getStraddlingList().stream().anyMatch(deletion -> took(deletion, key, commit)));
     }
 
     /** The deletions that nobody has stopped, and whose keys no rewind may have brought back. */

@@ -69,7 +69,9 @@ public final class Layout {
             memberVersions = new long[0];
             placements = new Placements(table.getParameters().getReplicas());
         }
-        table.getRetiredList().stream().filter(job -> job.getVersion() > version()).forEach(retired::add);
+        table.getRetiredList().stream()
+                .filter(job -> job.getVersion() > version())
+                .forEach(retired::add);
         retired.subList(0, Math.max(0, retired.size() - MOST_RETIRED)).clear();
         header = table.toBuilder()
                 .clearSince()
@@ -176,7 +178,10 @@ public final class Layout {
     /** All of it, as small as every node of the cluster can read it. */
     public Table whole() {
         return featureLevel() >= 2
-                ? delta(0, 0, 0, Integer.MAX_VALUE).addAllListings(listings).addAllRetired(retired).build()
+                ? delta(0, 0, 0, Integer.MAX_VALUE)
+                        .addAllListings(listings)
+                        .addAllRetired(retired)
+                        .build()
                 : since(0);
     }
 

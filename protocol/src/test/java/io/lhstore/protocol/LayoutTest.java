@@ -75,7 +75,8 @@ class LayoutTest {
             Layout to = nodes.get(random.nextInt(nodes.size()));
             to.apply(from.pageForNode(Math.max(0, to.version() - random.nextInt(3)), 0, 100));
 
-            List<RetiredJob> due = all.stream().filter(job -> job.getVersion() <= to.version()).toList();
+            List<RetiredJob> due =
+                    all.stream().filter(job -> job.getVersion() <= to.version()).toList();
             assertThat(to.whole().getRetiredList())
                     .isEqualTo(due.subList(Math.max(0, due.size() - Layout.MOST_RETIRED), due.size()));
         }

@@ -51,7 +51,8 @@ public final class ScanPages implements Pager.Pages {
         this(driver, timestamp, scan, null, false, Byte.SIZE);
     }
 
-    private ScanPages(Driver driver, long timestamp, Scan scan, Request.@Nullable Scan changes, boolean dated, int level) {
+    private ScanPages(
+            Driver driver, long timestamp, Scan scan, Request.@Nullable Scan changes, boolean dated, int level) {
         stretchMask = -1L >>> level;
         this.driver = driver;
         this.timestamp = timestamp;
@@ -110,7 +111,8 @@ public final class ScanPages implements Pager.Pages {
             return CompletableFuture.completedFuture(skip(from, lost, gaps));
         }
         Request.Builder request = Request.newBuilder().setKey(from).setTimestamp(timestamp);
-        ScanFilter filter = scan.filter().toBuilder().setLast(lastOf(from)).setDated(dated).build();
+        ScanFilter filter =
+                scan.filter().toBuilder().setLast(lastOf(from)).setDated(dated).build();
         (changes == null
                         ? request.getScanBuilder().setPrefix(prefix)
                         : request.getChangesBuilder().mergeFrom(changes))

@@ -35,7 +35,9 @@ public final class ControlGroup implements Machine {
         Table.Builder table = change.toBuilder();
         change.getArchive()
                 .getJobsList()
-                .forEach(job -> table.addRetiredBuilder().setVersion(change.getVersion()).setJob(job));
+                .forEach(job -> table.addRetiredBuilder()
+                        .setVersion(change.getVersion())
+                        .setJob(job));
         return table.build();
     }
 

@@ -61,7 +61,11 @@ final class LostDeletions {
             if (known == null
                     || known.getRound() != job.getRound()
                     || known.getRestore().getTimestamp() == 0) {
-                job.getRestoreBuilder().clearDeletions().addAllDeletions(deletions).clearStraddling().addAllStraddling(straddling);
+                job.getRestoreBuilder()
+                        .clearDeletions()
+                        .addAllDeletions(deletions)
+                        .clearStraddling()
+                        .addAllStraddling(straddling);
             } else if (!deletions.containsAll(job.getRestore().getDeletionsList())
                     || !straddling.containsAll(job.getRestore().getStraddlingList())) {
                 jobs.startOver(job, "a deletion whose keys it left out may have been rewound");

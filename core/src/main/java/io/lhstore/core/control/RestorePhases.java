@@ -174,7 +174,11 @@ final class RestorePhases implements JobKind {
         if (job.getState() != State.RUNNING) {
             // The record stays in every delta of the table, and need only say whether there were ranges.
             List<KeyGap> first = plan.getRangesList().stream().limit(1).toList();
-            plan.clearObservers().clearDeletions().clearStraddling().clearRanges().addAllRanges(first);
+            plan.clearObservers()
+                    .clearDeletions()
+                    .clearStraddling()
+                    .clearRanges()
+                    .addAllRanges(first);
         }
         return null;
     }

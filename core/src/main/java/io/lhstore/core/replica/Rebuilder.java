@@ -164,10 +164,12 @@ public final class Rebuilder {
     private Table table() {
         Table.Builder table = context.layout.since(0).toBuilder().setVersion(first);
         table.getRetiredBuilderList()
-                .forEach(retired -> table.getArchiveBuilder().addJobs(retired.setVersion(first).getJob()));
+                .forEach(retired -> table.getArchiveBuilder()
+                        .addJobs(retired.setVersion(first).getJob()));
         table.setRecovery(Deletions.listedIn(
                 RecoveryPlans.succeed(context.layout, plan),
-                Stream.concat(table.getArchive().getJobsList().stream(), context.layout.jobs().stream()).toList(),
+                Stream.concat(table.getArchive().getJobsList().stream(), context.layout.jobs().stream())
+                        .toList(),
                 context.layout.featureLevel()));
         ForgottenOrders.allowFor(table, context.clock.wall());
         if (context.layout.featureLevel() >= OBSERVERS_LEVEL) {

@@ -71,7 +71,9 @@ final class Loads {
         ByteString resume = entries.key();
         if (plan.getDeletionsCount() > 0 || plan.getStraddlingCount() > 0) {
             page = LoadPage.without(
-                    page, call.request().getLoad().getCommitsList(), (key, commit) -> Deletions.leavesOut(plan, key, commit));
+                    page,
+                    call.request().getLoad().getCommitsList(),
+                    (key, commit) -> Deletions.leavesOut(plan, key, commit));
         }
         // The page's notices may be for observers that this table is the first to have.
         jobs.tick();

@@ -40,7 +40,8 @@ final class Sweeping {
         return deletions.isEmpty()
                 ? NONE_HIDDEN
                 : version -> version.value() != null
-                        && deletions.stream().anyMatch(deletion -> Deletions.took(deletion, version.key(), version.commit()));
+                        && deletions.stream()
+                                .anyMatch(deletion -> Deletions.took(deletion, version.key(), version.commit()));
     }
 
     /** Whether the lock of that key may yet change the ledger on which a sweep's page is based. */
