@@ -14,6 +14,7 @@ final class Absences {
     private int count;
     private long missedMillis;
     private long returnedAt;
+    private boolean isZoneAway;
 
     Absences(Settings settings, boolean flapping) {
         shortestMillis = settings.get(Setting.DOWN_MILLIS) / 2;
@@ -21,17 +22,28 @@ final class Absences {
         count = flapping ? FLAPPING : 0;
     }
 
+    /** Whether a silence of this length counts. */
+    boolean counts(long silenceMillis) {
+        return silenceMillis >= shortestMillis;
+    }
+
+    /** Most of the node's zone shares its present silence. That does not add up, since a zone is waited for. */
+    void shareWithZone() {
+        isZoneAway = true;
+    }
+
     /** The node has reported, after that much silence. */
     void heard(long silenceMillis, long now) {
-        if (silenceMillis >= shortestMillis) {
+        if (counts(silenceMillis)) {
             count++;
             // One long outage has been dealt with by itself.
-            missedMillis += Math.min(silenceMillis, forgetMillis / GRACE_PERIODS_TO_FORGET / 2);
+            missedMillis += isZoneAway ? 0 : Math.min(silenceMillis, forgetMillis / GRACE_PERIODS_TO_FORGET / 2);
             returnedAt = now;
         } else if (now - returnedAt > forgetMillis) {
             count = 0;
             missedMillis = 0;
         }
+        isZoneAway = false;
     }
 
     boolean isFlapping() {

@@ -137,11 +137,16 @@ final class Roster {
 
     void review(long now, boolean maintenance) {
         oldestView = Long.MAX_VALUE;
-        Set<String> darkZones = darkZones(now);
+        Set<String> darkZones = zonesMostly(host -> now - host.heardAt >= downMillis);
+        Predicate<NodeLoad> absent = host -> host.absences.counts(now - host.heardAt);
+        Set<String> absentZones = zonesMostly(absent);
         for (NodeLoad host : hosts) {
             long silence = now - host.heardAt;
             host.live = silence < downMillis && !host.removed();
             host.shunned = now < host.shunnedUntil;
+            if (absent.test(host) && absentZones.contains(host.member.getZone())) {
+                host.absences.shareWithZone();
+            }
             boolean overdue = host.staysSlow
                     || now - host.soundAt + host.absences.heldAgainstMillis() >= downMillis + repairMillis;
             host.reprieve = overdue ? reprieve(host, silence, maintenance, darkZones) : null;
@@ -173,8 +178,7 @@ final class Roster {
     }
 
     /** The zones that have lost several nodes, and most of those that they have. */
-    private Set<String> darkZones(long now) {
-        Predicate<NodeLoad> silent = host -> now - host.heardAt >= downMillis;
+    private Set<String> zonesMostly(Predicate<NodeLoad> silent) {
         List<NodeLoad> staying = hosts.stream().filter(host -> !host.retired()).toList();
         if (staying.stream().filter(silent).count() < 2) {
             return Set.of();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +49,33 @@ class ZonesTest {
         assertThat(cluster.layout.replicas(Groups.ORACLE)).hasSize(5);
     }
 
+    @ParameterizedTest(name = "{0} times for {1} ms")
+    @CsvSource({"3, 14000", "10, 5000", "40, 2500"})
+    void aZoneThatKeepsComingBackKeepsItsReplicas(int times, long silenceMillis) {
+        start(3, "a1 b1 c1 a2 b2 c2");
+        flap(times, silenceMillis, 3, 6);
+        assertSpreadNow();
+        assertThat(cluster.layout.member(3).getImpairment()).isEqualTo(Impairment.FLAPPING);
+        assertThat(cluster.layout.member(3).getLost()).isFalse();
+    }
+
+    @Test
+    void aNodeThatGoesOnWithThatAloneIsRepaired() {
+        start(3, "a1 b1 c1 a2 b2 c2");
+        flap(3, 14_000, 3, 6);
+        flap(3, 14_000, 3);
+        assertThat(cluster.layout.member(3).getLost()).isTrue();
+    }
+
+    private void flap(int times, long silenceMillis, Integer... nodes) {
+        for (int time = 0; time < times; time++) {
+            List.of(nodes).forEach(node -> cluster.setAlive(node, false));
+            cluster.run(silenceMillis);
+            List.of(nodes).forEach(node -> cluster.setAlive(node, true));
+            cluster.run(5000);
+        }
+    }
+
     private void start(int replicas, String nodes) {
         AdminRequest.Init.Builder init = ModelCluster.init(members(nodes, 0), 16, 1 << 20, 0).toBuilder();
         init.getParametersBuilder().setReplicas(replicas);
@@ -70,6 +98,10 @@ class ZonesTest {
 
     private void assertSpread() {
         assertThat(cluster.settle(900_000)).isNotNegative();
+        assertSpreadNow();
+    }
+
+    private void assertSpreadNow() {
         for (int group = Groups.ORACLE; group < cluster.layout.buckets(); group++) {
             List<Integer> voters = cluster.file.group(group).voters;
             assertThat(voters.stream()

@@ -1,0 +1,14 @@
+# A zone that was away three times was emptied as it came back
+
+**Found by** a model tester, in a recorded run under faults. No answer was wrong.
+
+**How it showed.** Of three zones, one was paused three times for 14 s. On its return all buckets moved into the other two, so each had a majority in one zone. When one of those was killed, a scan timed out. One pause of 42 s moved nothing.
+
+**Cause.** The silences of a flapping node add up towards its repair. A zone that is down is waited for, but only while its nodes are silent. So the sum took effect just when they were back.
+
+**Fix.** A silence that most of the node's zone shares does not add up. It still counts towards `flapping`, so the node leads nothing.
+To spare all flapping nodes of a mostly flapping zone lost: they stop flapping at different moments, and the last would be repaired.
+
+**Test.** `ZonesTest.aZoneThatKeepsComingBackKeepsItsReplicas` fails in all three cases without the fix.
+
+**Cost.** A zone that flaps for ever is never emptied by itself. `node remove` does that.
