@@ -1,4 +1,4 @@
-# A listing can overrun a short timeout (open)
+# A listing overran a short timeout
 
 **Found by** a model tester of the fix for scans on slow links, which had brought it, on real processes.
 
@@ -6,8 +6,9 @@
 
 **Cause.** A page outlives its deadline while parts of frames still arrive from any node, until it is first refused. On a full link, one connection does stall while the others go on.
 
-**Fix.** Not tried. The earlier fix stays, since an export that could never end was worse.
+**Fix.** In its first 2.5 s, while its node may only be holding it, a page outlives its deadline only if its own connection is busy with a long frame. After that the earlier rule holds, so longer timeouts behave as before.
+Python never stretches a deadline.
 
-**Test.** `known-issues/clients/list-overruns-timeout.sh`, expected to fail.
+**Test.** Two cases of `SlowPagesTest` fail without the fix. With it, the tester's longest listing took 355 ms in two runs. At 30 Mbit/s, five exports of 34 MiB with timeouts of 1 and 2 s all ended, against four of five before.
 
-**Cost.** None.
+**Cost.** With a timeout under 2.5 s, a page on a full link fails if its connection stalls between two frames just then.

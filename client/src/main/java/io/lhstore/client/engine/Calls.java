@@ -372,10 +372,14 @@ final class Calls {
         return !pending.isEmpty();
     }
 
-    /** Answers are still arriving, and it was never refused, or its node would have refused this copy by now. */
+    /**
+     * Answers are still arriving, and it was never refused, or its node would have refused this copy by now. Until a node
+     * has had the time to refuse it, only the answers on its own connection count.
+     */
     private boolean isPageOnItsWay(Call call, long now) {
         return call.isPage()
                 && streamedAt > now - LOST_MILLIS
+                && (call.firstSentAt <= now - LOST_MILLIS || (call.peer != null && call.peer.isStreaming(now)))
                 && (call.detail.isEmpty() || (call.peer != null && call.sentAt <= now - LOST_MILLIS))
                 && (now - call.firstSentAt) / MOST_TIMEOUTS_PER_PAGE < call.deadline - call.firstSentAt;
     }

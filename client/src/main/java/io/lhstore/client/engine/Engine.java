@@ -74,6 +74,7 @@ public final class Engine {
 
     public void receive(String address, Frame frame) {
         Peer peer = peers.at(address);
+        peer.receivedWhole(timers.now());
         busyNodes.heard(peer, frame.getStartDelayMillis());
         delegation.heard(frame.getInvitesCoordination());
         calls.receive(peer, frame);
@@ -83,7 +84,7 @@ public final class Engine {
     public void receiving(String address) {
         Peer peer = peers.at(address);
         peers.heard(peer);
-        peer.streamedAt = timers.now();
+        peer.receivedPart(timers.now());
     }
 
     /** The connection broke, or could not be made. What was sent on it may or may not have arrived. */

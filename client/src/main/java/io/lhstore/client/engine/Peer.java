@@ -30,6 +30,10 @@ final class Peer {
     long usedAt;
     /** When part of a long frame last came from it. Other answers may be queued behind that. */
     long streamedAt = Long.MIN_VALUE;
+    /** When the last long frame began to come, and until when it keeps the connection busy. */
+    private long streamingSince;
+
+    private long streamingUntil = Long.MIN_VALUE;
     /** Until when its connection may have much data queued. A call that ends or is resent leaves its data there. */
     long crowdedUntil = Long.MIN_VALUE;
     /** When to try another address of its name if it stays silent, or 0, and how many have been tried. */
@@ -73,6 +77,25 @@ final class Peer {
         return now < busyUntil ? startDelayMillis : 0;
     }
 
+    void receivedPart(long now) {
+        if (streamingUntil != Long.MAX_VALUE) {
+            streamingSince = now;
+        }
+        streamingUntil = Long.MAX_VALUE;
+        streamedAt = now;
+    }
+
+    /** The longer a frame took, the longer the link may take to bring the start of the next. */
+    void receivedWhole(long now) {
+        if (streamingUntil == Long.MAX_VALUE) {
+            streamingUntil = now + (now - streamingSince) / 2;
+        }
+    }
+
+    boolean isStreaming(long now) {
+        return now < streamingUntil;
+    }
+
     void fellSilent() {
         suspect = true;
         trouble = "no answer";
@@ -81,6 +104,7 @@ final class Peer {
     void hungUp(String reason) {
         suspect = true;
         trouble = reason;
+        streamingUntil = Long.MIN_VALUE;
     }
 
     void heard(long now) {

@@ -13,14 +13,10 @@ import org.junit.jupiter.api.Test;
 /** A page waits on a slow link behind the others that its scan has asked for. */
 class SlowPagesTest {
     private static final int TIMEOUT_MILLIS = 5000;
+    private static final int SHORT_MILLIS = 300;
 
     private final Script script = new Script();
-    private final CompletableFuture<Response> page = script.engine.call(
-            null,
-            Engine.request(key("a"), 1)
-                    .setScan(Request.Scan.newBuilder().setLimit(64))
-                    .build(),
-            TIMEOUT_MILLIS);
+    private final CompletableFuture<Response> page = askForPage(TIMEOUT_MILLIS);
     private final Sent sent = script.expectOne("1 scan a");
 
     @Test
@@ -66,6 +62,43 @@ class SlowPagesTest {
                 .orElseThrow();
         script.answer(copy, Response.Code.OK);
         assertThat(page).isCompleted();
+    }
+
+    @Test
+    void answersFromOtherNodesDoNotStretchAShortTimeout() {
+        var unused = script.engine.timestamp();
+        script.expect("2 timestamps 1");
+        CompletableFuture<Response> hurried = askForPage(SHORT_MILLIS);
+        receiveFor(SHORT_MILLIS + 100, "2");
+        assertThat(hurried).isCompletedExceptionally();
+    }
+
+    @Test
+    void norDoLargeAnswersThatItsOwnNodeSendsQuickly() {
+        CompletableFuture<Response> hurried = askForPage(SHORT_MILLIS);
+        for (int passed = 0; passed < SHORT_MILLIS + 100; passed += 20) {
+            script.engine.receiving("1");
+            script.pass(2);
+            script.answer(sent, Response.Code.OK);
+            script.pass(18);
+        }
+        assertThat(hurried).isCompletedExceptionally();
+    }
+
+    @Test
+    void aShortTimeoutIsStretchedBehindSlowAnswersOfItsOwnNode() {
+        CompletableFuture<Response> hurried = askForPage(SHORT_MILLIS);
+        Sent behind = script.expectOne("1 scan a");
+        receiveFor(2 * SHORT_MILLIS);
+        script.answer(sent, Response.Code.OK);
+        receiveFor(10 * SHORT_MILLIS);
+        script.answer(behind, Response.Code.OK);
+        assertThat(hurried).isCompleted();
+    }
+
+    private CompletableFuture<Response> askForPage(int timeoutMillis) {
+        Request.Builder scan = Engine.request(key("a"), 1).setScan(Request.Scan.newBuilder().setLimit(64));
+        return script.engine.call(null, scan.build(), timeoutMillis);
     }
 
     private void receiveFor(int millis) {
