@@ -6,9 +6,9 @@
 
 **Cause.** `DiskWatch` gave bulk work any time.
 
-**Fix.** A bulk lane in which nothing has ended for five minutes counts as a stuck disk. One hung thread among several still goes unnamed, while the
-others serve.
+**Fix.** A bulk lane in which nothing has ended for five minutes counts as a stuck disk. So does one piece of work that has been its lane's oldest for that long, while other threads go on.
+At first that went unnamed, though a hung scan keeps the only place that wide scans have beside transactions.
 
-**Test.** `BadDiskTest.aDiskOnWhichScansHangIsNamed`, which was expected to fail.
+**Test.** `BadDiskTest.aDiskOnWhichScansHangIsNamed`, which was expected to fail, and `soIsOneOnWhichOneScanHangsWhileOthersEnd`, which fails without the second rule.
 
-**Cost.** None.
+**Cost.** An entry in a set for each piece of disk work. Not measured.

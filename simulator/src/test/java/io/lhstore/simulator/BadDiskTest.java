@@ -170,6 +170,29 @@ class BadDiskTest extends Script {
     }
 
     @Test
+    void soIsOneOnWhichOneScanHangsWhileOthersEnd() {
+        start(3, 1);
+        put("row/", "value");
+        Host stuck = leader(0);
+        stuck.hang(List.of(Lane.BULK));
+        Request.Builder scan = request("row/", timestamp()).setScan(Request.Scan.getDefaultInstance());
+        assertThat(await(ask(stuck, scan)).getCode()).isEqualTo(Response.Code.RETRY);
+        stuck.hangNoMore();
+        for (int minute = 0; minute < 4; minute++) {
+            seconds(60);
+            assertThat(await(ask(stuck, scan)).getCode()).isEqualTo(Response.Code.OK);
+        }
+        assertThat(stuck.inspect().getCondition().getDiskStuck()).isFalse();
+
+        seconds(70);
+        boolean named = stuck.inspect().getCondition().getDiskStuck();
+        stuck.hang(List.of());
+
+        assertThat(named).as("the disk is called stuck").isTrue();
+        eventually("it is well again", () -> !stuck.inspect().getCondition().getDiskStuck());
+    }
+
+    @Test
     void noSnapshotIsBlamedAfterAPowerLoss() {
         start(3, 1);
         cluster.hosts().forEach(Host::crash);

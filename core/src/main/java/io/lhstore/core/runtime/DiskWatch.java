@@ -6,8 +6,10 @@ import io.lhstore.core.io.Workers;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import java.util.EnumMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -21,8 +23,12 @@ public final class DiskWatch implements Workers {
 
     private static final class Queue {
         final long stallMillis;
-        int outstanding;
+        /** In the order in which threads take them, so the first is running. */
+        final SequencedSet<Object> outstanding = new LinkedHashSet<>();
+
         long movedAt;
+        /** Since when the first has been the first. */
+        long firstSince;
         /** How long the last work took, or 0 if the lane has been empty since. */
         long lastMillis;
 
@@ -36,6 +42,9 @@ public final class DiskWatch implements Workers {
     private final Clock clock;
     private final long reserveBytes;
     private final long stallMillis;
+    /** What any one piece of work may take, though other threads of its lane go on. */
+    private final long longestMillis;
+
     private final long eraseMillis;
     private final Map<Lane, Queue> queues = new EnumMap<>(Lane.class);
     private long rowsWellAt;
@@ -51,22 +60,30 @@ public final class DiskWatch implements Workers {
         this.clock = clock;
         reserveBytes = settings.get(Setting.DISK_RESERVE_BYTES);
         stallMillis = settings.get(Setting.DISK_STALL_MILLIS);
+        longestMillis = Math.max(stallMillis, BULK_STALL_MILLIS);
         eraseMillis = settings.get(Setting.ERASE_MILLIS);
         queues.put(Lane.LOG, new Queue(stallMillis));
         queues.put(Lane.WRITE, new Queue(stallMillis));
         queues.put(Lane.READ, new Queue(stallMillis));
-        queues.put(Lane.BULK, new Queue(Math.max(stallMillis, BULK_STALL_MILLIS)));
+        queues.put(Lane.BULK, new Queue(longestMillis));
     }
 
     @Override
     public <T> void run(Lane lane, Supplier<T> work, Consumer<T> done) {
         Queue queue = Objects.requireNonNull(queues.get(lane));
-        if (queue.outstanding++ == 0) {
-            queue.movedAt = clock.now();
-        }
         long began = clock.now();
+        if (queue.outstanding.isEmpty()) {
+            queue.movedAt = began;
+            queue.firstSince = began;
+        }
+        Object task = new Object();
+        queue.outstanding.add(task);
         workers.run(lane, work, result -> {
-            queue.lastMillis = --queue.outstanding == 0 ? 0 : clock.now() - began;
+            if (queue.outstanding.getFirst().equals(task)) {
+                queue.firstSince = clock.now();
+            }
+            queue.outstanding.remove(task);
+            queue.lastMillis = queue.outstanding.isEmpty() ? 0 : clock.now() - began;
             queue.movedAt = clock.now();
             done.accept(result);
         });
@@ -89,7 +106,7 @@ public final class DiskWatch implements Workers {
         }
         stuck = clock.now() - rowsWellAt > stallMillis;
         for (Queue queue : queues.values()) {
-            stuck |= queue.outstanding > 0 && clock.now() - queue.movedAt > queue.stallMillis;
+            stuck |= !queue.outstanding.isEmpty() && (clock.now() - queue.movedAt > queue.stallMillis || clock.now() - queue.firstSince > longestMillis);
         }
     }
 

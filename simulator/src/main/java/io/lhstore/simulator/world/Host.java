@@ -210,6 +210,13 @@ public final class Host implements Wires.Endpoint {
         }
     }
 
+    /** The work that hangs stays so until the next {@link #hang}, and other threads take all later work. */
+    public void hangNoMore() {
+        if (boot != null) {
+            boot.lanes.hangNoMore();
+        }
+    }
+
     public void cancelWriteFailures() {
         disk.log().cancelFailures();
     }

@@ -76,6 +76,11 @@ final class Lanes implements Workers {
         again.forEach(this::start);
     }
 
+    /** What hangs stays so, and later work passes it. */
+    void hangNoMore() {
+        hung = List.of();
+    }
+
     private void start(Task task) {
         world.after(
                 halfLatency(task.lane),
