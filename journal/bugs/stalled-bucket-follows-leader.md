@@ -16,11 +16,14 @@ The sound voter and the learner had equal logs, and the plan chose the learner. 
 
 Of equal copies, the plan takes the leader's, and then a voter's. To let a follower rebuild lost: the old leader could go on answering reads.
 
-A learner that is strictly ahead, or a second sound voter of five that is elected after the plan, could still stall a recovery so. Neither has been seen.
+A second sound voter of five that is elected after the plan stalled it too, and running `recover` again did not help. Such a leader has committed nothing, and now makes the host campaign once that has its whole log.
+An ordinary hand-over waits for a commit, so it would not do.
+
+**Still open:** a learner that is strictly ahead is the host, and a voter is elected after the plan. A learner can't campaign, and no other node may be told to rebuild. Stopping the leader for a few seconds ends the stall.
 
 ## Test
 
-`LossesTest` chose the learner without the fix, and the seed failed.
+`LossesTest` chose the learner without the fix, and the seed failed. `StalledBucketTest` has the voter's case, which fails without its fix, and the learner's, which is expected to fail.
 
 ## Cost
 

@@ -190,6 +190,14 @@ public final class Leader {
         finishHandOver();
     }
 
+    /** A leader that has committed nothing serves nobody, so it need not wait for a commit to make that voter campaign. */
+    public void makeWayFor(int node) {
+        Progress progress = members.progress(node);
+        if (!isCurrent() && progress != null && progress.voter && progress.match.any == log.last()) {
+            sendTakeOver(progress);
+        }
+    }
+
     /** The follower that should succeed this leader, or 0. */
     public int heir() {
         return heir;
