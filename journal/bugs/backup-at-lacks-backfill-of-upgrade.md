@@ -10,4 +10,4 @@
 
 **Test.** `BackfillTest.oneThatBeganBeforeAnUpgradeCountsUpToItsLease`, which fails without the fix.
 
-**Cost.** A backup of a snapshot up to 4 s after such a backfill's end notifies of its keys again. Before the upgrade has ended, it is refused.
+**Cost.** A backup of a snapshot up to 4 s after such a backfill's end notifies of its keys again. Before the upgrade has ended, it is refused: `BackfillEndTest` shows the cause, and is expected to fail. Below feature level 4, nothing records the end.

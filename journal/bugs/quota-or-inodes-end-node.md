@@ -10,5 +10,6 @@
 RocksDB recovers by itself only from `ENOSPC`, so waiting would not end.
 
 **Test.** `DiskTest` threw at both errors without the fix. A real node whose inodes were used up under load waited, failed its health, and served again once some were free. No real quota was tried.
+`known-issues/disks/quota-stops-node.sh` gives `EDQUOT` to a real node's tables, and is expected to fail. With `ENOSPC` it passes.
 
 **Cost.** None.
