@@ -47,6 +47,8 @@ public final class Feed {
         boolean assigned;
         boolean asking;
         long offerDueAt;
+        /** Of the last call that did not wait for work. */
+        long roundTripMillis;
         /** The number of the last run that it supplied. */
         long lastRun;
         /** How many runs had started when it was first given an item back, if it has supplied none since. */
@@ -193,7 +195,7 @@ public final class Feed {
     }
 
     private void expectOffer(Source source) {
-        source.offerDueAt = engine.timers.now() + Limits.WORK_RENEWAL_MILLIS + engine.calls.allowanceMillis();
+        source.offerDueAt = engine.timers.now() + Limits.WORK_RENEWAL_MILLIS + Math.max(source.roundTripMillis, engine.calls.allowanceMillis());
     }
 
     /** What it was given back has gone to another worker, or it is down. */
@@ -266,10 +268,16 @@ public final class Feed {
         }
         source.news = TakeWork.newBuilder();
         boolean asks = news.getLimit() > 0;
+        long sentAt = engine.timers.now();
         Call call = new Call(
                 Request.newBuilder().setTakeWork(news.setObserver(observer).setWorker(worker)),
-                engine.timers.now() + CALL_MILLIS,
-                response -> answered(source, asks, response.getWorkList()),
+                sentAt + CALL_MILLIS,
+                response -> {
+                    if (!asks) {
+                        source.roundTripMillis = engine.timers.now() - sentAt;
+                    }
+                    answered(source, asks, response.getWorkList());
+                },
                 failure -> engine.timers.after(RETRY_MILLIS, () -> answered(source, asks, List.of())));
         call.addressee = engine.peer(source.address);
         call.addresseeId = source.id;

@@ -20,6 +20,7 @@ class FeedTurnsTest {
     private final Script script = new Script();
     private final List<Integer> suppliers = new ArrayList<>();
     private long tickets;
+    private long farthestMillis = 30;
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 8})
@@ -41,6 +42,15 @@ class FeedTurnsTest {
         suppliers.clear();
         serve(10 * RUN_MILLIS, 1);
         assertThat(suppliers).hasSizeGreaterThanOrEqualTo(9 * concurrency);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {600, 800, 1000, 1200, 1500, 2000})
+    void soDoesOneThatIsSlowToAnswer(int millis) {
+        farthestMillis = millis;
+        start(1);
+        serve(20 * RUN_MILLIS, 1, 3);
+        assertThat(Collections.frequency(suppliers, 3)).as("%s", suppliers).isGreaterThan(suppliers.size() / 4);
     }
 
     private void start(int concurrency) {
@@ -66,8 +76,9 @@ class FeedTurnsTest {
                             .setTicket(++tickets)
                             .setNotice(ByteString.copyFrom(new byte[] {(byte) sent.node()}));
                 }
+                long delay = sent.node() == 3 ? farthestMillis : 10L * sent.node();
                 script.engine.timers.after(
-                        limit > 0 && !hasWork ? 2000 : 10L * sent.node(), () -> script.answer(sent, answer));
+                        limit > 0 && !hasWork ? 2000 : delay, () -> script.answer(sent, answer));
             }
         }
     }
