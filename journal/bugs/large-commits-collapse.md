@@ -11,7 +11,7 @@ and leaders lost. Each held a part of the memory for locks, and when the oldest 
 While a node is full of locks, it goes on waiting and gets no conflict.
 
 A second model tester showed that all Java commits of many rows then waited at one node, since their keys were in hash order: 9 of 24 on slow links timed out. Their order now begins at a scattered place.
-That load then passed, and the sixty writers committed 179 with no failure. Python keeps the program's order, so commits that all end with one row wait at one node.
+That load then passed, and the sixty writers committed 179 with no failure. Python scatters its order too, or commits that all end with one row would wait at one node.
 
 Keeping the room for as long as a commit makes progress lost, by reasoning: one on a slow link would hold up all others.
 

@@ -8,6 +8,7 @@ import pytest
 
 import lhstore
 from lhstore._cluster import Cluster
+from lhstore._writes import Writes
 
 
 def put_all(store, values):
@@ -187,6 +188,17 @@ def test_so_do_many_small_values_but_not_deletions(store, row, steps):
     store.transact(lambda tx: [tx.delete(row, column) for column in columns])
     writing = [step for step in steps if step[0] in ("ask_room", "commit")]
     assert writing == [("ask_room", "OK"), ("commit", "OK"), ("commit", "OK")]
+
+
+def test_large_commits_that_end_with_one_row_wait_at_different_keys():
+    large, small = Writes(), Writes()
+    for number in range(10):
+        large.put((b"%d" % number, b""), bytes(200_000))
+        small.put((b"%d" % number, b""), b"small")
+    orders = [large.primary_first((), start << 20) for start in range(1, 101)]
+    assert all(order[0] == (b"0", b"") and sorted(order) == list(large.values) for order in orders)
+    assert len({order[-1] for order in orders}) == 9
+    assert small.primary_first((), 1 << 20) == list(small.values)
 
 
 def test_a_slow_function_keeps_its_turns_on_many_hot_keys(store, row):

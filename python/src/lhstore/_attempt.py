@@ -14,7 +14,7 @@ from lhstore._errors import ConflictError, TooOldError, UnavailableError
 from lhstore._listing import Listing
 from lhstore._schema import OK, Message, Request
 from lhstore._turns import Turns
-from lhstore._writes import Writes
+from lhstore._writes import LARGE_BYTES, LOCK_BYTES, Writes
 
 K = TypeVar("K", bound=tuple[Name, Name])
 
@@ -22,10 +22,8 @@ _READ_KEYS = 1024
 _PARALLEL_READS = 8
 #: With turns, so many failures on keys that it had already met are bad luck. More call for backing off too.
 _FREE_FAILURES = 2
-#: From this feature level on, a value that is so long waits for room before it is sent.
-_ROOM_LEVEL, _LARGE_VALUE_BYTES, _MOST_ROOM_BYTES = 4, 1 << 20, 8 << 20
-# About what a lock takes on a node beside its key and value.
-_LOCK_BYTES = 320
+#: From this feature level on, a large value waits for room before it is sent.
+_ROOM_LEVEL, _MOST_ROOM_BYTES = 4, 8 << 20
 
 
 class Attempt:
@@ -227,12 +225,12 @@ class Attempt:
                 write.value = stored = pack(value)
                 last_put = name
                 size += len(stored)
-                if len(stored) >= _LARGE_VALUE_BYTES and not room:
+                if len(stored) >= LARGE_BYTES and not room:
                     room = {"key": name, "bytes": len(stored)}
-            size += _LOCK_BYTES + len(key[0]) + len(key[1])
+            size += LOCK_BYTES + len(key[0]) + len(key[1])
             if key in held:
                 write.turn = True
-        if not room and last_put and size >= _LARGE_VALUE_BYTES:
+        if not room and last_put and size >= LARGE_BYTES:
             # The last prewrite frees it. A commit that only deletes must not wait for a full disk.
             room = {"key": last_put, "bytes": min(size, _MOST_ROOM_BYTES)}
         if room and self._cluster.feature_level >= _ROOM_LEVEL:

@@ -1,9 +1,15 @@
 """A transaction's buffered writes."""
 
 from collections.abc import Collection
+from zlib import crc32
 
 from lhstore._encoding import VALUE_BYTES, Key
 from lhstore._errors import LimitError
+
+#: A value or a commit that is so long waits for room before it is sent.
+LARGE_BYTES = 1 << 20
+#: About what a lock takes on a node beside its key and value.
+LOCK_BYTES = 320
 
 _MOST_KEYS = 100_000
 _MOST_BYTES = 64 << 20
@@ -51,7 +57,12 @@ class Writes:
         primary = min(turns or self.values, key=_length)
         if (_length(primary) + _KEY_HEADER_BYTES) * len(self.values) > _PRIMARY_COPIES_BYTES:
             primary = _STAND_IN_PREFIX + start.to_bytes(8), b""
-        return [primary, *(key for key in self.values if key != primary)]
+        others = [key for key in self.values if key != primary]
+        if others and self._bytes + LOCK_BYTES * len(self.values) >= LARGE_BYTES:
+            # It waits at the node of its last put, which in the program's order may be the same for all.
+            first = crc32(start.to_bytes(8)) % len(others)
+            others = others[first:] + others[:first]
+        return [primary, *others]
 
 
 def _length(key: Key) -> int:

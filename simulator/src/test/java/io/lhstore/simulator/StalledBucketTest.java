@@ -67,9 +67,14 @@ class StalledBucketTest extends Script {
     @KnownIssue("the recovery goes on")
     void soDoesOneWhoseSurvivorIsALearner() {
         Host learner = addNode();
-        Hold<RaftMessage> acks = holdOfChild(message -> message.getKind() == Kind.APPENDED).from(learner.port());
+        Hold<RaftMessage> acks =
+                holdOfChild(message -> message.getKind() == Kind.APPENDED).from(learner.port());
         drain(doomed.getLast());
-        eventually("it has a copy", () -> replica(learner, CHILD).filter(copy -> copy.getLastIndex() > 0).isPresent());
+        eventually(
+                "it has a copy",
+                () -> replica(learner, CHILD)
+                        .filter(copy -> copy.getLastIndex() > 0)
+                        .isPresent());
         assertThat(leader(CHILD)).isIn(doomed);
         sound.forEach(voter -> untilTheLoss.add(holdOfChild(_ -> true).to(voter.port())));
         Hold<RaftMessage> votes = holdOfChild(StalledBucketTest::isVote);
@@ -101,7 +106,8 @@ class StalledBucketTest extends Script {
     }
 
     private void keepParentFrom(Host host) {
-        untilTheLoss.add(hold(RaftMessage.class, message -> message.getGroup() == 0).to(host.port()));
+        untilTheLoss.add(
+                hold(RaftMessage.class, message -> message.getGroup() == 0).to(host.port()));
     }
 
     private Hold<RaftMessage> holdOfChild(Predicate<RaftMessage> test) {
@@ -126,7 +132,8 @@ class StalledBucketTest extends Script {
     }
 
     private Host awaitRivalOf(Host survivor) {
-        List<Integer> rivals = sound.stream().filter(voter -> voter != survivor).map(this::id).toList();
+        List<Integer> rivals =
+                sound.stream().filter(voter -> voter != survivor).map(this::id).toList();
         eventually("it follows another", () -> rivals.contains(leaderKnownTo(survivor)));
         return cluster.host(leaderKnownTo(survivor));
     }

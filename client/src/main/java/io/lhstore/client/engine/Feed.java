@@ -195,7 +195,9 @@ public final class Feed {
     }
 
     private void expectOffer(Source source) {
-        source.offerDueAt = engine.timers.now() + Limits.WORK_RENEWAL_MILLIS + Math.max(source.roundTripMillis, engine.calls.allowanceMillis());
+        source.offerDueAt = engine.timers.now()
+                + Limits.WORK_RENEWAL_MILLIS
+                + Math.max(source.roundTripMillis, engine.calls.allowanceMillis());
     }
 
     /** What it was given back has gone to another worker, or it is down. */

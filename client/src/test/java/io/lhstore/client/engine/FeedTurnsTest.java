@@ -77,8 +77,7 @@ class FeedTurnsTest {
                             .setNotice(ByteString.copyFrom(new byte[] {(byte) sent.node()}));
                 }
                 long delay = sent.node() == 3 ? farthestMillis : 10L * sent.node();
-                script.engine.timers.after(
-                        limit > 0 && !hasWork ? 2000 : delay, () -> script.answer(sent, answer));
+                script.engine.timers.after(limit > 0 && !hasWork ? 2000 : delay, () -> script.answer(sent, answer));
             }
         }
     }

@@ -97,7 +97,8 @@ class SlowPagesTest {
     }
 
     private CompletableFuture<Response> askForPage(int timeoutMillis) {
-        Request.Builder scan = Engine.request(key("a"), 1).setScan(Request.Scan.newBuilder().setLimit(64));
+        Request.Builder scan =
+                Engine.request(key("a"), 1).setScan(Request.Scan.newBuilder().setLimit(64));
         return script.engine.call(null, scan.build(), timeoutMillis);
     }
 

@@ -106,7 +106,9 @@ public final class DiskWatch implements Workers {
         }
         stuck = clock.now() - rowsWellAt > stallMillis;
         for (Queue queue : queues.values()) {
-            stuck |= !queue.outstanding.isEmpty() && (clock.now() - queue.movedAt > queue.stallMillis || clock.now() - queue.firstSince > longestMillis);
+            stuck |= !queue.outstanding.isEmpty()
+                    && (clock.now() - queue.movedAt > queue.stallMillis
+                            || clock.now() - queue.firstSince > longestMillis);
         }
     }
 
