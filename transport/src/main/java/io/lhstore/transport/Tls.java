@@ -11,9 +11,8 @@ import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Map;
+import java.time.InstantSource;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.Future;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
@@ -27,14 +26,11 @@ public final class Tls {
     public static final String KEY_FILE = "tls.key";
 
     private static final InternalLogger LOG = InternalLoggerFactory.getInstance(Tls.class);
-    private static final Duration CALLER_MEMORY = Duration.ofHours(1);
 
     private final Path folder;
+    private final Callers callers = new Callers(InstantSource.system());
     private Credentials credentials;
     private Credentials.Texts lastRead;
-
-    /** When a caller last showed a certificate that ends at that time. */
-    private final Map<Instant, Instant> callers = new TreeMap<>();
 
     private Tls(Path folder) {
         this.folder = folder;
@@ -55,10 +51,9 @@ public final class Tls {
         return current().certificate();
     }
 
-    /** The end of the certificate that ends first, of those with which others have connected in the last hour. */
-    public synchronized Optional<Instant> callerExpiry() {
-        forgetOldCallers();
-        return callers.keySet().stream().findFirst();
+    /** The end of the certificate that ends first, of those with which others have been connected in the last hour. */
+    public Optional<Instant> callerExpiry() {
+        return callers.firstExpiry();
     }
 
     public SslHandler connecting(Channel channel) {
@@ -69,7 +64,8 @@ public final class Tls {
         SslHandler handler = secure(channel, current().accepting());
         handler.handshakeFuture().addListener(handshake -> {
             if (handshake.isSuccess()) {
-                calledWith(expiry(handler));
+                Runnable closed = callers.connected(expiry(handler));
+                channel.closeFuture().addListener(close -> closed.run());
             }
         });
         return handler;
@@ -97,17 +93,6 @@ public final class Tls {
 
     public static X509Certificate otherSide(SslHandler handler) throws SSLPeerUnverifiedException {
         return (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
-    }
-
-    private synchronized void calledWith(Instant expiry) {
-        if (expiry.isAfter(Instant.now()) && callers.put(expiry, Instant.now()) == null) {
-            forgetOldCallers();
-        }
-    }
-
-    private void forgetOldCallers() {
-        Instant longAgo = Instant.now().minus(CALLER_MEMORY);
-        callers.values().removeIf(longAgo::isAfter);
     }
 
     /** Files that are missing, half copied or of another role leave the earlier ones in use. */
