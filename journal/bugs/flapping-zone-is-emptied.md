@@ -9,6 +9,6 @@
 **Fix.** A silence that most of the node's zone shares does not add up. It still counts towards `flapping`, so the node leads nothing.
 To spare all flapping nodes of a mostly flapping zone lost: they stop flapping at different moments, and the last would be repaired.
 
-**Test.** `ZonesTest.aZoneThatKeepsComingBackKeepsItsReplicas` fails in all three cases without the fix.
+**Test.** `ZonesTest.aZoneThatKeepsComingBackKeepsItsReplicas` fails in all three cases without the fix. The tester's script now gets all keys.
 
 **Cost.** A zone that flaps for ever is never emptied by itself. `node remove` does that.

@@ -9,6 +9,6 @@
 
 **Fix.** The four tests that expect a write to wait first let compactions end, fill all but 1 MiB, and wait until the node has its smallest sizes. Only then do they take the rest. Their assertions and limits are unchanged.
 
-**Test.** The same loop, which now demanded that no byte comes back for half a second.
+**Test.** The same loop, which now demanded that no byte comes back for half a second, passed 600 times.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ It has a sibling: the versions of one key can span several tables of a level, an
 
 **Fix.** Bounds are compared without stamps, and a step counts all tables that RocksDB would take along.
 
-**Test.** Both cases of `PiecewiseCompactionTest` read twice their room without the fix. It was not shown on a running node.
+**Test.** Both cases of `PiecewiseCompactionTest` read twice their room without the fix. With it, the loop passed 500 times at a load of about 100. It was not shown on a running node.
 
 **Cost.** None was measured. Choosing a step compares the tables of the upper level with each other too.
