@@ -3,11 +3,14 @@ package io.lhstore.simulator;
 import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lineages;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -278,6 +281,24 @@ class GenerationFaultsTest extends Script {
         writer.write("k/", "new");
         assertThatThrownBy(() -> await(on(someone, writer::commit))).isInstanceOf(SnapshotTooOldException.class);
         assertThat(get("k/")).isEqualTo("old");
+    }
+
+    @KnownIssue("whether the outcome is unknown")
+    void aCommitInFlightOnASoundBucketLearnsItsOutcome() {
+        start(3, 1);
+        Recorded writer = begin(someone);
+        writer.write("k/", "new");
+        Hold<Request> decision = hold(Request.class, Request::hasCommit);
+        CompletableFuture<Long> commit = on(someone, writer::commit);
+        until("the decision is on its way", decision::hasCaught);
+        begin(cluster.host(1), 77, List.of());
+        ping(someone, cluster.host(1));
+        decision.release();
+        until("the commit ends", commit::isDone);
+
+        assertThat(catchThrowable(() -> await(commit)) instanceof CommitUnknownException)
+                .as("whether the outcome is unknown")
+                .isFalse();
     }
 
     @Test

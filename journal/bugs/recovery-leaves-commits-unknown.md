@@ -1,0 +1,15 @@
+# A recovery makes commits in flight unknown, on sound buckets too
+
+**Found by** a model tester, before 0.4.0. It is open.
+
+**How it shows.** Python's commits that were in flight when the store heard of a recovery ended as unknown within 0.5 s, of a timeout of 60 s.
+Their bucket had lost nothing, and `store.outcome` then answered. No answer was wrong. Java's direct commits do the same.
+
+**Cause.** A client sends nothing more for a transaction of an ended generation. Python's `Cluster.commit` asks for the outcome only in that generation,
+and Java's `Commit.decide` takes the `Voided` answer as unknown. The [wire format](../../docs/wire-format.md) says so too.
+
+**Considered, and not tried.** Asking the primary in the new generation, as `store.outcome` does. `transact` would then return or run again on that answer by itself.
+But the start may come from an oracle that was given up, and the primary knows a transaction only by its start. That this answer is always about
+the right transaction, at every stage of a recovery, was not shown. Unknown is never wrong, so it stays.
+
+**Test.** `GenerationFaultsTest.aCommitInFlightOnASoundBucketLearnsItsOutcome`, expected to fail. Python has no test of it.
