@@ -16,6 +16,8 @@ _RENEWAL_SECONDS = 0.3
 _HUNG_FACTOR = 3
 #: Once its runs have taken this long, it is cheaper to wait for turns that it may not need than to run again.
 _COSTLY_SECONDS = 1.0
+#: Every renewal sends each key again, so it first takes turns that it may not need on only so many bytes.
+_FIRST_ALLOWANCE_BYTES = 64 << 10
 
 
 class Turns:
@@ -27,6 +29,8 @@ class Turns:
         #: The start of the first attempt. The oldest goes first, so nobody starves.
         self.ticket = 0
         self._cluster = cluster
+        #: It doubles with each conflict for which it was too small, lest the transaction starve.
+        self._allowance_bytes = _FIRST_ALLOWANCE_BYTES
         self._running_since = self._ran_seconds = self._kept_until = 0.0
         self._renewal: asyncio.TimerHandle | None = None
 
@@ -40,10 +44,14 @@ class Turns:
 
     def want_all_if_costly(self, keys: Collection[Key], start: int) -> bool:
         """For one that can't afford to find its hot keys one attempt at a time. Says whether any is new."""
+        if self._ran_seconds < _COSTLY_SECONDS or len(keys) > self._most_keys():
+            return False
+        if sum(len(row) + len(column) for row, column in keys) > self._allowance_bytes:
+            self._allowance_bytes *= 2
+            return False
         before = len(self.wanted)
-        if self._ran_seconds >= _COSTLY_SECONDS and len(keys) <= self._most_keys():
-            for key in keys:
-                self.want(key, start)
+        for key in keys:
+            self.want(key, start)
         return len(self.wanted) > before
 
     def _most_keys(self) -> int:

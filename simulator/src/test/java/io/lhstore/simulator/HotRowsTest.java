@@ -282,6 +282,45 @@ class HotRowsTest extends Script {
     }
 
     @Test
+    void oneConflictTakesNoTurnsOnAMegabyteOfKeys() {
+        start(3, 8);
+        increment(1, Options.DEFAULT, 5 * SECOND, longKeysAnd(1000, 1000, A));
+        world.run(2 * SECOND);
+        increment(1, Options.DEFAULT, 0, A);
+        long[] bytes = {0};
+        cluster.wires.tap((from, to, frame) -> {
+            bytes[0] += frame.getRequestsList().stream()
+                    .filter(request -> request.hasTurn() || request.getRenew().getTurn())
+                    .mapToLong(Request::getSerializedSize)
+                    .sum();
+            return frame;
+        });
+        finish();
+
+        assertThat(mostRuns).isEqualTo(2);
+        assertThat(bytes[0]).as("the bytes that were sent for turns").isBetween(1L, 10_000L);
+    }
+
+    @Test
+    void aSlowFunctionOnManyLongHotKeysDoesNotStarve() {
+        start(3, 8);
+        end = world.now() + 20 * SECOND;
+        String[] keys = longKeysAnd(24, 8000);
+        for (String key : keys) {
+            increment(1, Options.DEFAULT, 500 * MILLI, key);
+        }
+        LongSummaryStatistics slow = increment(1, Options.DEFAULT, 3 * SECOND, keys);
+        finish();
+
+        assertThat(slow.getMax()).as("four runs, and the waits between").isLessThan(16 * SECOND);
+    }
+
+    private static String[] longKeysAnd(int keys, int bytes, String... others) {
+        return Stream.concat(IntStream.range(0, keys).mapToObj(i -> i + "/" + "c".repeat(bytes)), Stream.of(others))
+                .toArray(String[]::new);
+    }
+
+    @Test
     void aWorkerThatQueuesForAHotKeyLeavesItsOtherKeysToOthers() {
         start(3, 8);
         increment(8, Options.DEFAULT, 2 * SECOND, A);

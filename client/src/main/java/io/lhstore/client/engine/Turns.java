@@ -33,6 +33,9 @@ final class Turns {
     /** How long it first keeps others waiting while it waits for a younger holder. It doubles, lest it starve. */
     private static final int PATIENCE_MILLIS = 1000;
 
+    /** Every renewal sends each key again, so it first takes turns that it may not need on only so many bytes. */
+    private static final int FIRST_ALLOWANCE_BYTES = 64 << 10;
+
     private final Engine engine;
     private final NavigableSet<ByteString> wanted = new TreeSet<>(Keys.ORDER);
 
@@ -40,6 +43,9 @@ final class Turns {
     private final Map<ByteString, Long> held = new LinkedHashMap<>();
     /** The start of the first attempt: the oldest goes first, so nobody starves. */
     private long ticket;
+
+    /** It doubles with each conflict for which it was too small, lest the transaction starve. */
+    private long allowanceBytes = FIRST_ALLOWANCE_BYTES;
 
     private long keptUntil;
     private boolean renewing;
@@ -66,11 +72,18 @@ final class Turns {
 
     /** For one that can't afford to find its hot keys one attempt at a time. Returns whether any is new. */
     boolean wantAll(Collection<ByteString> keys, long start) {
+        if (keys.size() > mostKeys()) {
+            return false;
+        }
+        List<ByteString> own =
+                keys.stream().filter(key -> !Notices.isInternal(key)).toList();
+        if (own.stream().mapToLong(ByteString::size).sum() > allowanceBytes) {
+            allowanceBytes *= 2;
+            return false;
+        }
         boolean any = false;
-        if (keys.size() <= mostKeys()) {
-            for (ByteString key : keys) {
-                any |= !Notices.isInternal(key) && want(key, start);
-            }
+        for (ByteString key : own) {
+            any |= want(key, start);
         }
         return any;
     }
