@@ -25,4 +25,4 @@ report prints each one's command. A state "suspended" lost: it needs a new stage
 ## Cost
 
 After any recovery of the control group, nothing expires until the operator sets the rules again. A `delete` that is run again also takes the keys that were
-written since it first began. The plan has a new field, `stopped`. If the node that rebuilds the control group still runs 0.3.0, nothing is stopped.
+written since it first began. The plan has a new field, `stopped`. A node of 0.3.0 stops nothing, so it [may not rebuild the control group](recovery-during-upgrade-revives-rule.md).

@@ -42,6 +42,9 @@ final class Losses {
 
     private static final int FEATURE_LEVEL = 3;
 
+    /** An older node rebuilds the table as it is, with the sweeps and expiry rules whose stop it has missed. */
+    private static final int CONTROL_HOST_LEVEL = 4;
+
     private static final Comparator<Copy> BY_HISTORY = Comparator.comparingLong(
                     (Copy copy) -> copy.replica.getLastTerm())
             .thenComparingLong(copy -> copy.replica.getLastIndex());
@@ -194,6 +197,17 @@ final class Losses {
                 throw new RefusedException("upgrade node " + member.getId() + " first: its release can't recover");
             }
         }
+        for (LostGroup loss : losses) {
+            NodeInfo host = nodes.get(loss.getHost());
+            if (loss.getGroup() == Groups.CONTROL && host != null && !mayRebuildControl(host)) {
+                throw new RefusedException("upgrade node " + loss.getHost() + " first: it is to rebuild the control"
+                        + " group, and its release would go on with sweeps and expiry rules that were stopped");
+            }
+        }
+    }
+
+    private static boolean mayRebuildControl(NodeInfo info) {
+        return info.getMember().getFeatureLevel() >= CONTROL_HOST_LEVEL;
     }
 
     private List<Integer> silentLost() {
@@ -217,8 +231,8 @@ final class Losses {
     }
 
     /**
-     * Every node has the table, so the control group needs no survivor. Its host follows from who answers alone, so two
-     * commands can't choose different ones.
+     * Every node has the table, so the control group needs no survivor. Its host follows from who answers, and with which
+     * release, so two commands that see the same nodes can't choose different ones.
      */
     private int host(int group, @Nullable Copy survivor, List<Integer> emptied) {
         if (survivor != null && group != Groups.CONTROL) {
@@ -229,7 +243,8 @@ final class Losses {
             return planned.get();
         }
         Comparator<NodeInfo> preference = group == Groups.CONTROL
-                ? Comparator.comparing(info -> info.getMember().getRole() == Member.Role.ANY)
+                ? Comparator.comparing((NodeInfo info) -> !mayRebuildControl(info))
+                        .thenComparing(info -> info.getMember().getRole() == Member.Role.ANY)
                 : Comparator.comparing(this::isLeaving)
                         .thenComparing(
                                 info -> !emptied.contains(info.getMember().getId()))
