@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.engine.Backlogs;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.LoadPage;
@@ -382,6 +383,105 @@ class RestoreFaultsTest extends Script {
         send(load(second, a));
         assertThat(finish(second).getState()).isEqualTo(State.DONE);
         assertThat(value(a, timestamp())).isEqualTo("loaded");
+    }
+
+    @ParameterizedTest(name = "the survivor had closed: {0}")
+    @ValueSource(booleans = {false, true})
+    void aRestoreThatIsAbandonedAfterARecoveryLeavesAnEmptyClusterThatServes(boolean closed) {
+        controlNodes = 3;
+        start(3, 1);
+        Host survivor = followers(0).getLast();
+        if (closed) {
+            loading();
+        }
+        Hold<RaftMessage> entries =
+                hold(RaftMessage.class, message -> message.getGroup() == 0).to(survivor.port());
+        ClusterJob first = loading();
+        send(load(first, a));
+        holders(0).stream().filter(host -> !host.equals(survivor)).forEach(Script::restartEmpty);
+        entries.stopCatching();
+        seconds(5);
+        new Rescuer(cluster).recover();
+        ClusterJob second = loadingAfter(first);
+        send(load(second, a));
+        abandon(second);
+
+        assertServesNothingButNewKeys();
+    }
+
+    @Test
+    void soItDoesIfTheControlGroupWasLostToo() {
+        abandon(loadingAfter(recoverAllWhileLoading(() -> {})));
+
+        assertServesNothingButNewKeys();
+    }
+
+    @KnownIssue("the bucket serves")
+    void soItDoesBeforeTheRestoreHasClosedTheBucketsAgain() {
+        List<Hold<Request>> timestamps = new ArrayList<>();
+        ClusterJob first = recoverAllWhileLoading(() ->
+                timestamps.add(hold(Request.class, request -> request.getAdmin().hasAdvanceOracle())));
+        abandon(reach(now -> now.getRound() > first.getRound()));
+        timestamps.forEach(Hold::release);
+
+        assertServesNothingButNewKeys();
+    }
+
+    @KnownIssue("the bucket serves")
+    void soItDoesIfTheBucketHadNoSurvivor() {
+        controlNodes = 3;
+        replicas = 1;
+        start(2, 2);
+        ClusterJob first = loading();
+        restartEmpty(leader(0));
+        seconds(5);
+        new Rescuer(cluster).recover();
+        abandon(loadingAfter(first));
+
+        assertServesNothingButNewKeys();
+    }
+
+    @Test
+    void aRangeThatHadLostItsDataAwaitsItAfterAWholeRestoreIsStartedOverAndAbandoned() {
+        loseBucketZero();
+        ClusterJob first = loading();
+        order(first, JobOrder.newBuilder().setStartOver("a file is damaged"));
+        abandon(loadingAfter(first));
+
+        assertThat(await(ask(leader(0), getAt(a, timestamp()))).getDetail()).contains("lost its data");
+    }
+
+    private ClusterJob recoverAllWhileLoading(Runnable beforeRecovery) {
+        start(3, 2);
+        ClusterJob job = loading();
+        send(load(job, a));
+        cluster.hosts().subList(0, 2).forEach(Script::restartEmpty);
+        seconds(5);
+        beforeRecovery.run();
+        new Rescuer(cluster).recover();
+        return job;
+    }
+
+    private ClusterJob loadingAfter(ClusterJob earlier) {
+        ClusterJob job = reach(
+                now -> now.getRound() > earlier.getRound() && now.getRestore().getPhase() == Phase.LOADING);
+        world.run(500 * MILLI);
+        return job;
+    }
+
+    private void abandon(ClusterJob job) {
+        order(job, JobOrder.newBuilder().setAbandon(true));
+        reach(now -> now.getState() == State.ABANDONED);
+        awaitRest();
+    }
+
+    private void assertServesNothingButNewKeys() {
+        assertThat(await(ask(leader(0), getAt(a, timestamp()))).getCode())
+                .as("the bucket serves")
+                .isEqualTo(Code.OK);
+        assertThat(send(scan(timestamp())).getEntriesList()).isEmpty();
+        put(a, "new");
+        assertThat(get(a)).isEqualTo("new");
     }
 
     @Test

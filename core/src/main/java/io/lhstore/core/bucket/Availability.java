@@ -92,6 +92,9 @@ public final class Availability {
             awaiting = false;
             horizon = Math.max(horizon, next.getTimestamp() + 1);
         }
+        if (next.getKind() == Kind.RELEASED && next.getServed()) {
+            awaiting = false;
+        }
         awaiting |= next.getKind() == Kind.SPOILED || next.getLost();
         step = next;
         loadedAt = 0;

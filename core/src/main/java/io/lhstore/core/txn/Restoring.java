@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * call that began before it is answered after it. A bucket's steps only go forward, however old its leader's table is.
  */
 final class Restoring {
+    private static final int SERVED_LEVEL = 4;
+
     private final Bucket bucket;
     private final Availability availability;
     private final Tenure tenure;
@@ -93,10 +95,20 @@ final class Restoring {
                 .setKind(kind)
                 .setTimestamp(job.getRestore().getTimestamp())
                 .setLost(availability.isClosed() && availability.step().getRound() < job.getId())
+                // Before all buckets have closed again, a rebuilt control group may have forgotten that they opened.
+                .setServed(hasServedUntil(job) && (kind != Kind.RELEASED || isIntactFor(job)))
                 .build();
         boolean spares = bucket.pending().shelf().isInUse();
         cells.proposals.add(spares ? new BucketCommand.SparingStep(step) : new BucketCommand.Step(step), null);
         return true;
+    }
+
+    /** Whether it is a whole restore, and the bucket had all its data when that began. */
+    private boolean hasServedUntil(ClusterJob job) {
+        RestoreStep last = availability.step();
+        return context.layout.featureLevel() >= SERVED_LEVEL
+                && Restorations.isWhole(job.getRestore())
+                && (last.getRound() < job.getId() ? !availability.isClosed() : last.getServed() && !last.getLost());
     }
 
     /** Whatever the table says by now: the bucket lacks some of its loads. */

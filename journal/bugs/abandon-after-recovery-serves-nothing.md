@@ -1,0 +1,21 @@
+# A restore that was abandoned after a recovery left a cluster that served nothing
+
+**Found by** a model tester, on real processes, during work on 0.4.0.
+
+**How it showed.** Two disks of three were lost during a restore, and `recover` rebuilt every bucket from a survivor. `restore --abandon` exited 0, but all ranges had "lost their data". A new restore and a refill were both refused.
+
+**Cause.** A bucket that is rebuilt during a restore awaits its data, since the restore may open without it. Only an opening ended that, though the restore had started over and found the whole cluster empty.
+
+**Fix.** Each step of a whole restore says whether the bucket served until that began. Such a bucket serves again when it is released from a round that reached its loading after the rebuilding. It is a new field, set from feature level 4, so older logs replay as they did.
+Clearing the mark at every release lost: it would open a bucket that had lost its keys before the restore.
+
+**Test.** `RestoreFaultsTest.aRestoreThatIsAbandonedAfterARecoveryLeavesAnEmptyClusterThatServes` and `soItDoesIfTheControlGroupWasLostToo` fail without the fix. `aRangeThatHadLostItsDataAwaitsItAfterAWholeRestoreIsStartedOverAndAbandoned` guards the other side.
+
+**Still open.** In two cases the bucket stays closed until `recover --open-empty`, since it can't tell that it had no keys:
+
+- The restore is abandoned before it has closed all buckets again. A rebuilt control group may have forgotten that the restore had opened, and only that closing shows it. `soItDoesBeforeTheRestoreHasClosedTheBucketsAgain` is expected to fail.
+- The bucket had no survivor, so nothing says whether it had lost its data before the restore. `soItDoesIfTheBucketHadNoSurvivor` is expected to fail.
+
+The tester also saw once that a refill's count includes the keys that it leaves out for a later `delete`. The loader counts what it sends. That is unchanged.
+
+**Cost.** Two bytes in a step.
