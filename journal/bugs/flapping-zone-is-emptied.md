@@ -9,6 +9,9 @@
 **Fix.** A silence that most of the node's zone shares does not add up. It still counts towards `flapping`, so the node leads nothing.
 To spare all flapping nodes of a mostly flapping zone lost: they stop flapping at different moments, and the last would be repaired.
 
-**Test.** `ZonesTest.aZoneThatKeepsComingBackKeepsItsReplicas` fails in all three cases without the fix. The tester's script now gets all keys.
+A second model tester then found a sibling. Once most of a zone was back, its last silent node was given up at once, and its flapping neighbours took no replicas, so those went to the other zones.
+Now a zone is waited for during one more grace period after most of it is back.
 
-**Cost.** A zone that flaps for ever is never emptied by itself. `node remove` does that.
+**Test.** `theLastNodeOfAZoneThatComesBackHasItsOwnGracePeriod` fails without the second fix. `ZonesTest.aZoneThatKeepsComingBackKeepsItsReplicas` fails in all three cases without the fix. The tester's script now gets all keys.
+
+**Cost.** A zone that flaps for ever is never emptied by itself. `node remove` does that. A node that does not return with its zone is repaired 30 s later.

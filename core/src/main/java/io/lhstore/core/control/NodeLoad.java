@@ -42,6 +42,9 @@ final class NodeLoad {
 
     final Headroom headroom = new Headroom(this);
     final Absences absences;
+    /** Its zone is waited for until then. */
+    long zoneAwaitedUntil;
+
     /** Why its repair is put off, or null. */
     @Nullable
     String reprieve;

@@ -147,9 +147,13 @@ final class Roster {
             if (absent.test(host) && absentZones.contains(host.member.getZone())) {
                 host.absences.shareWithZone();
             }
+            if (darkZones.contains(host.member.getZone())) {
+                // The nodes of a zone don't all come back at once.
+                host.zoneAwaitedUntil = now + repairMillis;
+            }
             boolean overdue = host.staysSlow
                     || now - host.soundAt + host.absences.heldAgainstMillis() >= downMillis + repairMillis;
-            host.reprieve = overdue ? reprieve(host, silence, maintenance, darkZones) : null;
+            host.reprieve = overdue ? reprieve(host, now, maintenance) : null;
             boolean lost = overdue && host.reprieve == null;
             if (lost != host.member.getLost() && !host.removed()) {
                 edit(host, host.member.toBuilder().setLost(lost).build());
@@ -165,14 +169,14 @@ final class Roster {
         }
     }
 
-    private @Nullable String reprieve(NodeLoad host, long silence, boolean maintenance, Set<String> darkZones) {
+    private @Nullable String reprieve(NodeLoad host, long now, boolean maintenance) {
         if (maintenance) {
             return "maintenance is on";
         }
         return !host.live
                         && !host.member.getLost()
-                        && darkZones.contains(host.member.getZone())
-                        && silence < settings.get(Setting.ZONE_REPAIR_MILLIS)
+                        && now < host.zoneAwaitedUntil
+                        && now - host.heardAt < settings.get(Setting.ZONE_REPAIR_MILLIS)
                 ? "most of zone " + host.member.getZone() + " is down, and is waited for"
                 : null;
     }

@@ -67,6 +67,22 @@ class ZonesTest {
         assertThat(cluster.layout.member(3).getLost()).isTrue();
     }
 
+    @Test
+    void theLastNodeOfAZoneThatComesBackHasItsOwnGracePeriod() {
+        start(3, "a1 b1 c1 a2 b2 c2");
+        flap(2, 4000, 3, 6);
+        cluster.setAlive(3, false);
+        cluster.setAlive(6, false);
+        cluster.run(40_000);
+        cluster.setAlive(3, true);
+        cluster.run(25_000);
+        assertSpreadNow();
+        assertThat(cluster.layout.member(6).getLost()).isFalse();
+
+        cluster.run(10_000);
+        assertThat(cluster.layout.member(6).getLost()).isTrue();
+    }
+
     private void flap(int times, long silenceMillis, Integer... nodes) {
         for (int time = 0; time < times; time++) {
             List.of(nodes).forEach(node -> cluster.setAlive(node, false));
