@@ -1,5 +1,6 @@
 package io.lhstore.client.admin;
 
+import io.lhstore.client.RefusedException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.driver.Driver;
 import io.lhstore.client.engine.Engine;
@@ -136,11 +137,25 @@ final class Cluster {
         Table change = null;
         while (change == null) {
             Request.FetchTable.Builder fetch = nextPage(layout, pages).setConfirmed(true);
-            change = pages.add(Driver.join(ask(null, Request.newBuilder().setFetchTable(fetch)))
-                    .getTable());
+            change = pages.add(fetchOnceSupported(fetch));
         }
         layout.apply(change);
         return layout;
+    }
+
+    /** Another node has shown the level that this needs, so one that refuses has yet to hear of it. */
+    private Table fetchOnceSupported(Request.FetchTable.Builder fetch) {
+        Request request = Request.newBuilder().setFetchTable(fetch).build();
+        long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis());
+        return patiently(timeoutMillis(), () -> {
+            long left = TimeUnit.NANOSECONDS.toMillis(deadline - System.nanoTime());
+            try {
+                return Driver.join(ask(null, request, Math.max(SHORTEST_PAUSE_MILLIS, left)))
+                        .getTable();
+            } catch (RefusedException e) {
+                throw new UnavailableException("timed out: " + e.getMessage());
+            }
+        });
     }
 
     private static Request.FetchTable.Builder nextPage(Layout layout, TablePages pages) {

@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,9 @@ class OldNodesTest {
     private final EventLoopGroup loop = Transport.newLoops(1, "stand-in");
     /** The level of the node that got each administrative request. */
     private final List<Integer> ordered = new CopyOnWriteArrayList<>();
+
+    /** So many requests for a confirmed table are yet to be refused, as by a node that has not heard of the level. */
+    private final AtomicInteger refusals = new AtomicInteger();
 
     private volatile Table table = Table.getDefaultInstance();
 
@@ -123,6 +127,15 @@ class OldNodesTest {
         }
     }
 
+    @Test
+    void aNodeThatHasYetToHearOfTheLevelIsAskedAgain() {
+        refusals.set(3);
+        try (Store store = cluster(4)) {
+            assertThat(store.admin().copying().confirmedLayout().featureLevel()).isEqualTo(4);
+            assertThat(refusals).hasValue(-1);
+        }
+    }
+
     private Store cluster(int... levels) {
         Table.Builder first = Table.newBuilder()
                 .setVersion(1)
@@ -153,8 +166,10 @@ class OldNodesTest {
             if (request.hasAdmin()) {
                 ordered.add(self.getFeatureLevel());
             }
+            boolean refused = request.getFetchTable().getConfirmed() && refusals.getAndDecrement() > 0;
             reply.addResponses(Response.newBuilder()
                     .setId(request.getId())
+                    .setCode(refused ? Response.Code.UNSUPPORTED : Response.Code.OK)
                     .setTable(table)
                     .setErrand(ErrandState.newBuilder().setDone(true))
                     .setInfo(NodeInfo.newBuilder()
