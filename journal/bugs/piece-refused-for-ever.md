@@ -8,7 +8,7 @@
 the stamps' bytes decided whether the overlap was seen. RocksDB added the missed table of 8.4 MB and refused the step, which still looked like the smallest, and so was chosen again. The refusal also kept the last resort from being tried.
 It has a sibling: the versions of one key can span several tables of a level, and RocksDB takes them all.
 
-**Fix.** Bounds are compared without stamps, and a step counts all tables that RocksDB would take along.
+**Fix.** Bounds are compared without stamps, and a step counts all tables that RocksDB would take along. Such a chain [still can't be compacted](hot-key-keeps-its-space.md) if it exceeds the room.
 
 **Test.** Both cases of `PiecewiseCompactionTest` read twice their room without the fix. With it, the loop passed 500 times at a load of about 100. It was not shown on a running node.
 

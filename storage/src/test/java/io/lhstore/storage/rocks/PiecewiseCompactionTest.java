@@ -3,6 +3,7 @@ package io.lhstore.storage.rocks;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.storage.TestFolder;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.record.Stored;
@@ -116,5 +117,20 @@ class PiecewiseCompactionTest {
         assertThat(tables(LAST_LEVEL - 1)).hasSizeGreaterThan(5);
 
         assertThatAStepKeepsToItsRoom();
+    }
+
+    @KnownIssue("whether a step frees them")
+    void deadVersionsOfOneKeyGoThoughTheyExceedTheRoom() throws Exception {
+        for (int stamp = 1; stamp <= 1000; stamp++) {
+            write(0, 1, stamp);
+        }
+        flushTo(LAST_LEVEL, 100_000);
+        writeTable(LAST_LEVEL - 1, 0, 1, 1001);
+        assertThat(NativeLibrary.raiseHistoryFloor(database.rocks, database.versions, Stored.stampBytes(2000)))
+                .isNull();
+
+        assertThat(new PiecewiseCompaction(database.rocks, database.versions, ROOM).step())
+                .as("whether a step frees them")
+                .isTrue();
     }
 }
