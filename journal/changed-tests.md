@@ -134,3 +134,15 @@ Model testers who had not written them read the changes since 411215b8.
 | `test_faults.py` | It gained checks. | As strict. |
 | `OldRestoreTest` | Its jobs have a phase, and one case is new. | As strict for the states that can occur. |
 | `LostSweepsFaultsTest`, a backup during a deletion | It lost its mark, as did the case of an old deletion. It refills from a scan with commits, as a backup now does, and no longer from made-up entries. | Stricter: it also has keys that are written again, and one outside the prefix. |
+
+Others read the changes since 4dba787b.
+
+| test | change | verdict |
+|---|---|---|
+| `FullDiskTest` | It takes the last bytes only once the node [gives none back](bugs/full-disk-test-gets-room-back.md). | As strict. |
+| `CompactorTest` | The compaction is held until it is cancelled. | As strict. It still fails if closing cancels nothing. |
+| `ObserversCommandTest`, `StuckRunsTest` | They wait for the failure, and for timestamps, and not for a time. | As strict. |
+| `RecoverCommandTest` | Under load, a new process had probably used up its timeout of 2 s. The message is now checked in the test's own process. | The reader found it weaker, since the exit code and the form of the error went unchecked. That check is back. |
+| `OperatorCommandsTest` | It writes while `top` runs, which under load had begun after the nodes had forgotten the write. | Slightly **weaker**: a single write need not show. |
+| `LostSweepsFaultsTest`, `RewoundAdditionsTest`, `BackfillCountTest` | Four cases lost their marks. | As strict, or stricter. |
+| `SlowPagesTest`, `FeedTurnsTest` | Their helpers changed. | As strict. |

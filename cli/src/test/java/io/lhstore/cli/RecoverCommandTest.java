@@ -132,6 +132,7 @@ class RecoverCommandTest {
                 .doesNotContain("complete", "cursor");
 
         cluster.kill(3);
+        cli.run("recover", "--open-empty", "--timeout", "2s").fails(3);
         Exit refusal = failureInThisProcess("--open-empty", "--timeout", "2s", "--cluster", cluster.addresses());
         assertThat(refusal.code()).isEqualTo(3);
         assertThat(refusal.message()).contains("has no leader");
