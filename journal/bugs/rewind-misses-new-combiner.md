@@ -14,4 +14,7 @@ Below feature level 4 a rewind goes by the table as before: nodes of 0.3.0 would
 **Test.** `RewoundAdditionsTest`, whose first case failed without the fix. Its second, and `WholeOrNothingTest.soAreThoseOfACombinerThatIsDefinedAfterTheImport`, guard the case of no
 definition. No test has an import meet the gap.
 
+**Still open** below feature level 4, for the reason above, and no fix was tried. `soDoesOneDuringAnUpgrade` shows the old table, and is expected to fail. No test has a node of 0.3.0 take the step.
+A tester, a model, once saw a sum of 741 for 900 after a rewind with one node on 0.3.0. Twelve more rounds passed, so it is only likely that this was the cause.
+
 **Cost.** One more key for each queue of an undefined combiner. A user's own trigger of such a queue, with no column, is no longer refused.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.engine.Backlogs;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -23,9 +24,20 @@ import org.junit.jupiter.api.Test;
 class RewoundAdditionsTest extends SweepScript {
     private static final List<String> RECORD = List.of("combiner:sums:0/record");
     private static final ByteString QUEUES = ByteString.copyFromUtf8("combiner:");
+    private static final String NOTIFIED = "the queues that are notified";
 
     @Test
     void aFormerLeaderThatHasNotHeardOfTheDefinitionPutsThemBack() {
+        assertAFormerLeadersStepNotifies();
+    }
+
+    @KnownIssue(NOTIFIED)
+    void soDoesOneDuringAnUpgrade() {
+        featureLevel = 3;
+        assertAFormerLeadersStepNotifies();
+    }
+
+    private void assertAFormerLeadersStepNotifies() {
         controlNodes = 3;
         start(3, 1);
         store("1", RECORD);
@@ -54,7 +66,7 @@ class RewoundAdditionsTest extends SweepScript {
         seconds(3);
 
         assertThat(backlog().getObservers(0).getPending())
-                .as("the queues that are notified")
+                .as(NOTIFIED)
                 .isOne();
     }
 
