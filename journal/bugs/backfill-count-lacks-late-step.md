@@ -14,3 +14,5 @@ A version more than five minutes after the start is no conflict: nodes up to 0.3
 **Test.** `BackfillCountTest`. Its first two cases failed without the fix. The third guards the version in the future.
 
 **Cost.** A backfill's step is taken again, with half the keys, if one of them is written meanwhile, as a deletion's is. It may read the rows once more for each key.
+A tester, a model, saw backfills under hot writers take 52-66 s against 24-40 s before, and with faults 72-113 s against 14-22 s. The machine was overloaded, and the write rates differed between the runs.
+The fix also let [dying writers starve a backfill](sweep-starves-behind-dying-writers.md).

@@ -65,9 +65,7 @@ class RewoundAdditionsTest extends SweepScript {
         end(rewind);
         seconds(3);
 
-        assertThat(backlog().getObservers(0).getPending())
-                .as(NOTIFIED)
-                .isOne();
+        assertThat(backlog().getObservers(0).getPending()).as(NOTIFIED).isOne();
     }
 
     @Test

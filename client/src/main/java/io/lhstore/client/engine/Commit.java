@@ -119,21 +119,25 @@ final class Commit {
                 .setCheck(Request.Check.newBuilder().setAbort(Request.Check.Abort.ALWAYS));
     }
 
-    /** A contended key or a sweep's tally, since the primary is unlocked first. Otherwise the shortest, since every lock names it. */
+    /** A sweep's tally or else a contended key, since the primary is unlocked first. Otherwise the shortest, since every lock names it. */
     private int choosePrimary() {
         // Keys are in hash order, so the first of many would put every large transaction's primary in the same buckets.
         int first = writes.size() > UNACKNOWLEDGED_KEYS ? scattered() : 0;
         int shortest = first;
+        int contended = -1;
         for (int step = 0; step < writes.size(); step++) {
             int i = (first + step) % writes.size();
-            if (turns.ticketFor(key(i)) != 0 || SweepMarks.isTally(key(i))) {
+            if (SweepMarks.isTally(key(i))) {
                 return i;
+            }
+            if (contended < 0 && turns.ticketFor(key(i)) != 0) {
+                contended = i;
             }
             if (key(i).size() < key(shortest).size()) {
                 shortest = i;
             }
         }
-        return shortest;
+        return contended < 0 ? shortest : contended;
     }
 
     private int scattered() {

@@ -89,6 +89,7 @@ final class SweepSteps {
         final Request.Scan.Builder scan = Request.Scan.newBuilder();
         final Writes writes = new Writes();
         ByteString resume = ByteString.EMPTY;
+        ByteString last = ByteString.EMPTY;
         int keys;
         long counted;
 
@@ -126,7 +127,7 @@ final class SweepSteps {
         CompletableFuture<Runnable> run() {
             return engine.call(Engine.request(step.from(), start).setChanges(scan), deadline)
                     .thenAccept(this::write)
-                    .thenCompose(written -> commit())
+                    .thenCompose(written -> isLastResort() ? commitInTurn() : commit())
                     .thenApply(committed -> () -> step.succeeded(keys, counted, hasMore() ? resume : null));
         }
 
@@ -136,7 +137,6 @@ final class SweepSteps {
             }
             resume = page.getResume();
             boolean tallied = step.plan().getTallied() && !task.getDryRun();
-            ByteString last = ByteString.EMPTY;
             for (Response.Entry entry : page.getEntriesList()) {
                 if (!isRewind() && !SweepPlans.covers(step.plan(), entry.getCommit())) {
                     continue;
@@ -172,6 +172,21 @@ final class SweepSteps {
             if (combiner != null && step.mayNotify(combiner)) {
                 writes.delete(Notices.trigger(combiner, Keys.encode(row, new byte[0]), start));
             }
+        }
+
+        /** Failures have shrunk the step to one key. One that skips undecided locks must not wait for any. */
+        private boolean isLastResort() {
+            return scan.getLimit() == 1 && keys == 1 && !step.skipsUndecided() && !task.getDryRun();
+        }
+
+        /** Writers that lock the key and never commit leave it due, and could otherwise refuse every step. */
+        private CompletableFuture<Long> commitInTurn() {
+            // A transaction gives up its turn on a key that it does not write.
+            Turns turns = writes.view().containsKey(last) ? txn.turns() : new Turns(engine);
+            turns.want(last, start);
+            return turns.acquire(engine.featureLevel(), deadline)
+                    .thenCompose(granted -> commit())
+                    .whenComplete((committed, failure) -> turns.releaseAll());
         }
 
         private CompletableFuture<Long> commit() {

@@ -94,6 +94,11 @@ public final class Txn {
         start = CompletableFuture.completedFuture(hold(timestamp));
     }
 
+    /** Those that its prewrites show. */
+    Turns turns() {
+        return turns;
+    }
+
     /** The one in which it got its start. It can read nothing in a later one. */
     public long generation() {
         return generation;
