@@ -49,6 +49,7 @@ class LostSweepsFaultsTest extends SweepScript {
     private static final List<String> SPARED = List.of(KEYS.get(0), KEYS.get(1), "site-late/");
 
     private static final long RECORDING = 1500 * World.MILLI;
+    private static final long COMMAND = 7;
 
     @Test
     void aSurvivorNeverShowsTheKeysOfADeletionThatItMissed() {
@@ -312,6 +313,65 @@ class LostSweepsFaultsTest extends SweepScript {
 
         assertThat(deletedAfterLossOfControl(starts))
                 .containsAll(KEYS.stream().map(Recorded::encode).toList());
+    }
+
+    @Test
+    void aNewSweepIsRecordedThoughRepeatsHaveBegunSinceItsSenderLooked() {
+        JobOrder.Builder submit = submitOvertakenByRepeats();
+
+        assertThat(order(submit)).as("the jobs").anyMatch(job -> job.getCommand() == COMMAND);
+        eventually("it is done", () -> values(List.of("other/")).contains(ABSENT));
+
+        pushOutOfTable();
+        store("new", List.of("other/"));
+        order(submit);
+        seconds(10);
+        assertThat(values(List.of("other/"))).as("after a late copy").containsExactly("new");
+    }
+
+    @Test
+    void butNotIfAnotherWasOrderedSinceEvenIfRepeatsHavePushedThatOutOfTheTable() {
+        Hold<Request> starts = loseBucketAfterManyDeletions();
+        JobOrder.Builder late = submitAtNewestRound();
+        ClusterJob other = submit(task(Action.DELETE).setDryRun(true));
+        starts.release();
+        seconds(60);
+        assertThat(order(JobOrder.newBuilder())).noneMatch(job -> job.getId() == other.getId());
+
+        assertThat(order(late)).noneMatch(job -> job.getCommand() == COMMAND);
+        Runnable reconnect = isolate(leader(Groups.CONTROL).port());
+        seconds(5);
+        reconnect.run();
+        assertThat(order(late)).as("at a new leader").noneMatch(job -> job.getCommand() == COMMAND);
+    }
+
+    private JobOrder.Builder submitOvertakenByRepeats() {
+        Hold<Request> starts = loseBucketAfterManyDeletions();
+        JobOrder.Builder submit = submitAtNewestRound();
+        starts.release();
+        eventually(
+                "more repeats begin",
+                () -> order(JobOrder.newBuilder()).stream().anyMatch(job -> job.getRound() > submit.getRound()));
+        return submit;
+    }
+
+    private Hold<Request> loseBucketAfterManyDeletions() {
+        Hold<Request> starts = loseBucketAfter(() -> IntStream.range(0, 20)
+                .forEach(i -> end(submit(task(Action.DELETE).setRowPrefix(ByteString.copyFromUtf8("site" + i))))));
+        seconds(1);
+        return starts;
+    }
+
+    private JobOrder.Builder submitAtNewestRound() {
+        SweepTask.Builder task = task(Action.DELETE).setRowPrefix(ByteString.copyFromUtf8("other"));
+        return JobOrder.newBuilder()
+                .setRound(order(JobOrder.newBuilder()).stream()
+                        .mapToLong(ClusterJob::getRound)
+                        .max()
+                        .orElseThrow())
+                .setSubmit(ClusterJob.newBuilder()
+                        .setCommand(COMMAND)
+                        .setSweep(SweepPlan.newBuilder().setTask(task)));
     }
 
     private Set<ByteString> deletedAfterLossOfControl(Hold<Request> starts) {

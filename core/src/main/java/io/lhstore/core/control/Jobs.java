@@ -12,7 +12,9 @@ import io.lhstore.protocol.wire.JobProgress;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Report;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,9 @@ final class Jobs {
     private final List<ClusterJob.Builder> jobs = new ArrayList<>();
     private final List<ClusterJob> retired = new ArrayList<>();
 
+    /** The newest round, and those after which this leader has given rounds only to deletions that a recovery repeats. */
+    private final Set<Long> freshRounds = new HashSet<>();
+
     Jobs(Layout layout, Roster roster, ObserverCatalog catalog, SweepPasses sweep) {
         this.sweep = sweep;
         horizons = sweep.horizons;
@@ -41,6 +46,7 @@ final class Jobs {
         this.roster = roster;
         restore = new RestorePhases(layout, catalog);
         layout.jobs().forEach(job -> jobs.add(job.toBuilder()));
+        freshRounds.add(newestRound());
     }
 
     List<ClusterJob> all() {
@@ -53,7 +59,7 @@ final class Jobs {
 
     /** Records a job that has been admitted. */
     void begin(ClusterJob.Builder wanted) {
-        long id = nextRound();
+        long id = nextRound(wanted);
         List<ClusterJob.Builder> ended = jobs.stream()
                 .filter(job -> job.getPlanCase() == wanted.getPlanCase() && job.getState() != State.RUNNING)
                 // It names the backup that may refill the cluster, and is where history begins.
@@ -94,7 +100,9 @@ final class Jobs {
             return null;
         }
         if (order.hasSubmit()) {
-            return order.getRound() == newestRound() ? submit(order.getSubmit().toBuilder()) : null;
+            return freshRounds.contains(order.getRound())
+                    ? submit(order.getSubmit().toBuilder())
+                    : null;
         }
         for (ClusterJob.Builder job : jobs) {
             if (job.getRound() == order.getRound() && job.getState() == State.RUNNING) {
@@ -193,7 +201,7 @@ final class Jobs {
     }
 
     void startOver(ClusterJob.Builder job, String reason) {
-        job.setRound(nextRound()).clearProgress().setTrouble(reason).setTries(job.getTries() + 1);
+        job.setRound(nextRound(job)).clearProgress().setTrouble(reason).setTries(job.getTries() + 1);
         kind(job).startOver(job);
     }
 
@@ -238,8 +246,13 @@ final class Jobs {
     }
 
     /** A control group that is rebuilt may forget a job, but its table's version jumps past all that were. */
-    private long nextRound() {
-        return Math.max(newestRound(), layout.version()) + 1;
+    private long nextRound(ClusterJob.Builder job) {
+        long round = Math.max(newestRound(), layout.version()) + 1;
+        if (!job.getSweep().getTask().getAgain()) {
+            freshRounds.clear();
+        }
+        freshRounds.add(round);
+        return round;
     }
 
     private JobKind kind(ClusterJob.Builder job) {
