@@ -29,7 +29,7 @@ final class PartLoader {
     /** So that the file is read while a page is replicated. */
     private static final int PAGES_UNDER_WAY = 2;
 
-    private record Sent(CompletableFuture<Void> loaded, int keys, long bytes) {}
+    private record Sent(CompletableFuture<List<Response.Entry>> leftOut, int keys, long bytes) {}
 
     private final Store store;
     private final long round;
@@ -138,8 +138,14 @@ final class PartLoader {
         pageBytes = 0;
         while (sent.size() > leftUnderWay) {
             Sent oldest = sent.remove();
-            Driver.join(oldest.loaded);
-            tally.add(oldest.keys, oldest.bytes);
+            List<Response.Entry> leftOut = Driver.join(oldest.leftOut);
+            // A notice has no value, and was not counted as a key.
+            long keysLeftOut = leftOut.stream()
+                    .filter(entry -> !entry.getValue().isEmpty())
+                    .count();
+            tally.add(
+                    oldest.keys - keysLeftOut,
+                    oldest.bytes - leftOut.stream().mapToLong(PartFile::bytesOf).sum());
         }
     }
 }

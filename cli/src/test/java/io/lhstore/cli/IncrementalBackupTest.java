@@ -13,6 +13,9 @@ import io.lhstore.client.Store;
 import io.lhstore.client.admin.Backups;
 import io.lhstore.client.admin.Holds;
 import io.lhstore.client.admin.Sweep;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.server.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -106,12 +109,22 @@ class IncrementalBackupTest {
             cluster.kill(3);
             Files.move(cluster.data(3), folder.resolve("lost"));
             cluster.start(3);
-            assertThat(new Cli(folder, cluster.addresses())
-                            .run("recover", "--lost", "3", "--accept-loss", "--backup", "b")
-                            .ok())
-                    .contains("keys were loaded from the backup");
+            String report = new Cli(folder, cluster.addresses())
+                    .run("recover", "--lost", "3", "--accept-loss", "--backup", "b")
+                    .ok();
 
             assertThat(BackupTest.everything(store)).isEqualTo(kept);
+            List<KeyGap> ranges = store.admin().copying().confirmedLayout().jobs().stream()
+                    .flatMap(job -> job.getRestore().getRangesList().stream())
+                    .toList();
+            long refilled = kept.stream()
+                    .map(entry -> Keys.position(entry.key().encoded()))
+                    .filter(position -> ranges.stream()
+                            .anyMatch(range -> new Range(range.getFirst(), range.getLast()).contains(position)))
+                    .count();
+            assertThat(refilled).isPositive();
+            assertThat(report.lines())
+                    .anyMatch(line -> line.startsWith(refilled + " keys were loaded from the backup"));
         }
     }
 

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -76,13 +77,20 @@ public final class LoadPage {
         return next;
     }
 
-    /** The page without the entries whose key and commit pass the test. A commit that the list lacks is 0. */
-    public static ByteString without(ByteString page, List<Long> commits, BiPredicate<ByteString, Long> test) {
+    /**
+     * The page without the entries whose key and commit pass the test. A commit that the list lacks is 0.
+     *
+     * @param leftOut hears the index of each such entry
+     */
+    public static ByteString without(
+            ByteString page, List<Long> commits, BiPredicate<ByteString, Long> test, IntConsumer leftOut) {
         List<ByteString> kept = new ArrayList<>();
         LoadPage entry = new LoadPage(page);
         Iterator<Long> commit = commits.iterator();
-        for (int from = 0; entry.next(); from = entry.in.getTotalBytesRead()) {
-            if (!test.test(entry.key, commit.hasNext() ? commit.next() : 0)) {
+        for (int from = 0, index = 0; entry.next(); from = entry.in.getTotalBytesRead(), index++) {
+            if (test.test(entry.key, commit.hasNext() ? commit.next() : 0)) {
+                leftOut.accept(index);
+            } else {
                 kept.add(page.substring(from, entry.in.getTotalBytesRead()));
             }
         }

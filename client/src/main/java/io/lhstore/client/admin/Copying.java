@@ -150,16 +150,22 @@ public final class Copying {
         return ScanPages.changes(driver, since, timestamp, scan, keysOnly);
     }
 
-    /** Commits the entries, which are in key order, in buckets that are closed for that round of a restore. */
-    public CompletableFuture<Void> load(List<Response.Entry> entries, long round) {
-        return load(entries, 0, round);
+    /**
+     * Commits the entries, which are in key order, in buckets that are closed for that round of a restore. Gives those
+     * that a refill has left out.
+     */
+    public CompletableFuture<List<Response.Entry>> load(List<Response.Entry> entries, long round) {
+        return load(entries, 0, round, new ArrayList<>());
     }
 
-    private CompletableFuture<Void> load(List<Response.Entry> entries, int from, long round) {
+    private CompletableFuture<List<Response.Entry>> load(
+            List<Response.Entry> entries, int from, long round, List<Response.Entry> leftOut) {
         return from == entries.size()
-                ? CompletableFuture.completedFuture(null)
-                : cluster.ask(null, LoadPage.request(entries, from, round))
-                        .thenCompose(answer -> load(entries, LoadPage.resumeAt(entries, from, answer), round));
+                ? CompletableFuture.completedFuture(leftOut)
+                : cluster.ask(null, LoadPage.request(entries, from, round)).thenCompose(answer -> {
+                    answer.getLeftOutList().forEach(index -> leftOut.add(entries.get(from + index)));
+                    return load(entries, LoadPage.resumeAt(entries, from, answer), round, leftOut);
+                });
     }
 
     /** Has that node do the errand, and waits for its end. */

@@ -100,9 +100,7 @@ final class Jobs {
             return null;
         }
         if (order.hasSubmit()) {
-            return freshRounds.contains(order.getRound())
-                    ? submit(order.getSubmit().toBuilder())
-                    : null;
+            return freshRounds.contains(order.getRound()) ? submit(order.getSubmit().toBuilder()) : null;
         }
         for (ClusterJob.Builder job : jobs) {
             if (job.getRound() == order.getRound() && job.getState() == State.RUNNING) {

@@ -68,12 +68,13 @@ final class Loads {
         Range range = bucket.range();
         LoadPage entries = new LoadPage(whole);
         ByteString page = whole.substring(0, entries.skipWhile(key -> range.contains(Keys.position(key))));
-        ByteString resume = entries.key();
+        Response.Builder answer = Response.newBuilder().setResume(entries.key());
         if (plan.getDeletionsCount() > 0 || plan.getStraddlingCount() > 0) {
             page = LoadPage.without(
                     page,
                     call.request().getLoad().getCommitsList(),
-                    (key, commit) -> Deletions.leavesOut(plan, key, commit));
+                    (key, commit) -> Deletions.leavesOut(plan, key, commit),
+                    answer::addLeftOut);
         }
         // The page's notices may be for observers that this table is the first to have.
         jobs.tick();
@@ -81,7 +82,6 @@ final class Loads {
                 new BucketCommand.Fill(
                         plan.getTimestamp(), page, call.request().getLoad().getNoticesId()),
                 null);
-        proposals.afterApplied(
-                batch, call, () -> call.reply(Response.newBuilder().setResume(resume)));
+        proposals.afterApplied(batch, call, () -> call.reply(answer));
     }
 }
