@@ -10,7 +10,7 @@
 To spare all flapping nodes of a mostly flapping zone lost: they stop flapping at different moments, and the last would be repaired.
 
 A second model tester then found a sibling. Once most of a zone was back, its last silent node was given up at once, and its flapping neighbours took no replicas, so those went to the other zones.
-Now a zone is waited for during one more grace period after most of it is back.
+Now a zone is waited for during one more grace period after most of it is back. At first that ended all waiting for a zone if `repair-millis` was 0, as a third tester saw; `aZoneIsWaitedForThoughASingleNodeIsNot` shows it.
 
 **Test.** `theLastNodeOfAZoneThatComesBackHasItsOwnGracePeriod` fails without the second fix. `ZonesTest.aZoneThatKeepsComingBackKeepsItsReplicas` fails in all three cases without the fix. The tester's script now gets all keys.
 

@@ -43,7 +43,7 @@ final class NodeLoad {
     final Headroom headroom = new Headroom(this);
     final Absences absences;
     /** Its zone is waited for until then. */
-    long zoneAwaitedUntil;
+    long zoneAwaitedUntil = Long.MIN_VALUE;
 
     /** Why its repair is put off, or null. */
     @Nullable

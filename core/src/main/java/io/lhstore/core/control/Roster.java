@@ -175,7 +175,7 @@ final class Roster {
         }
         return !host.live
                         && !host.member.getLost()
-                        && now < host.zoneAwaitedUntil
+                        && now <= host.zoneAwaitedUntil
                         && now - host.heardAt < settings.get(Setting.ZONE_REPAIR_MILLIS)
                 ? "most of zone " + host.member.getZone() + " is down, and is waited for"
                 : null;

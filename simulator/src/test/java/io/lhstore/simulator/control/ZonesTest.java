@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node is written as its zone's letter and its machine's digit. A capital letter is a dedicated control node. */
 class ZonesTest {
+    private Settings settings = Settings.DEFAULTS;
     private ModelCluster cluster;
 
     @ParameterizedTest(name = "{1} and then {2}")
@@ -83,6 +85,16 @@ class ZonesTest {
         assertThat(cluster.layout.member(6).getLost()).isTrue();
     }
 
+    @Test
+    void aZoneIsWaitedForThoughASingleNodeIsNot() {
+        settings = settings.with(Setting.REPAIR_MILLIS, 0);
+        start(3, "a1 b1 c1 a2 b2 c2");
+        cluster.setAlive(3, false);
+        cluster.setAlive(6, false);
+        cluster.run(15_000);
+        assertSpreadNow();
+    }
+
     private void flap(int times, long silenceMillis, Integer... nodes) {
         for (int time = 0; time < times; time++) {
             List.of(nodes).forEach(node -> cluster.setAlive(node, false));
@@ -95,7 +107,7 @@ class ZonesTest {
     private void start(int replicas, String nodes) {
         AdminRequest.Init.Builder init = ModelCluster.init(members(nodes, 0), 16, 1 << 20, 0).toBuilder();
         init.getParametersBuilder().setReplicas(replicas);
-        cluster = new ModelCluster(init.build(), Settings.DEFAULTS, 1);
+        cluster = new ModelCluster(init.build(), settings, 1);
         cluster.settle(900_000);
     }
 
