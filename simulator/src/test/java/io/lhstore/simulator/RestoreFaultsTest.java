@@ -451,6 +451,25 @@ class RestoreFaultsTest extends Script {
         assertThat(await(ask(leader(0), getAt(a, timestamp()))).getDetail()).contains("lost its data");
     }
 
+    /** To the survivor, a restore that was under way looks just like one that went on to its end without it. */
+    @Test
+    void aRestoreThatFailsAfterTheControlGroupWasLostLeavesRebuiltBucketsClosed() {
+        start(3, 2);
+        ClusterJob first = loading();
+        send(load(first, a));
+        cluster.hosts().subList(0, 2).forEach(Script::restartEmpty);
+        seconds(5);
+        Rescuer rescuer = new Rescuer(cluster);
+        var plan = rescuer.recovery.plan(rescuer.recovery.suspects()).orElseThrow();
+        rescuer.begin(plan);
+        order(first, JobOrder.newBuilder().setFail("the backup is gone"));
+        rescuer.await(plan);
+        reach(now -> now.getState() == State.FAILED);
+        awaitRest();
+
+        assertThat(await(ask(leader(0), getAt(a, timestamp()))).getDetail()).contains("lost its data");
+    }
+
     private ClusterJob recoverAllWhileLoading(Runnable beforeRecovery) {
         start(3, 2);
         ClusterJob job = loading();

@@ -8,6 +8,7 @@ import io.lhstore.core.io.Rows;
 import io.lhstore.core.oracle.OracleWatch;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Context;
+import io.lhstore.protocol.Generations;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
@@ -157,8 +158,20 @@ final class Restoring {
             }
             case LOADING -> isIntactFor(job) ? Kind.NONE : Kind.SPOILED;
             case OPENING -> isIntactFor(job) ? Kind.OPENED : Kind.SPOILED;
-            case UNDOING, UNRECOGNIZED -> Kind.RELEASED;
+            case UNDOING, UNRECOGNIZED -> mayHaveOpened(job) ? Kind.SPOILED : Kind.RELEASED;
         };
+    }
+
+    /**
+     * Whether a restore that failed while it was loading may have ended well in the history that a recovery gave up. Only
+     * an operator may then decide that the bucket is empty.
+     */
+    private boolean mayHaveOpened(ClusterJob job) {
+        return Restorations.isWhole(job.getRestore())
+                && !job.getFailure().isEmpty()
+                && job.getRestore().getTimestamp() != 0
+                && bucket.doubt() != 0
+                && Generations.isReplaced(job.getId(), context.layout.version());
     }
 
     private boolean isWithin(RestorePlan plan) {
