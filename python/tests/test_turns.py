@@ -5,7 +5,7 @@ import pytest
 from lhstore._turns import Turns
 
 
-@pytest.mark.parametrize(("key_bytes", "conflicts"), [(60, 1), (100, 2), (1000, 5), (16_000, 9)])
+@pytest.mark.parametrize(("key_bytes", "conflicts"), [(60, 1), (100, 2), (200, 2), (1000, 3), (16_000, 5)])
 def test_the_longer_its_keys_the_more_conflicts_before_it_takes_turns_on_all(key_bytes, conflicts):
     turns = Turns(SimpleNamespace(feature_level=4))
     turns._ran_seconds = 5

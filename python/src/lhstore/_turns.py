@@ -29,7 +29,7 @@ class Turns:
         #: The start of the first attempt. The oldest goes first, so nobody starves.
         self.ticket = 0
         self._cluster = cluster
-        #: It doubles with each conflict for which it was too small, lest the transaction starve.
+        #: It grows fourfold with each conflict for which it was too small, lest the transaction starve.
         self._allowance_bytes = _FIRST_ALLOWANCE_BYTES
         self._running_since = self._ran_seconds = self._kept_until = 0.0
         self._renewal: asyncio.TimerHandle | None = None
@@ -47,7 +47,7 @@ class Turns:
         if self._ran_seconds < _COSTLY_SECONDS or len(keys) > self._most_keys():
             return False
         if sum(len(row) + len(column) for row, column in keys) > self._allowance_bytes:
-            self._allowance_bytes *= 2
+            self._allowance_bytes *= 4
             return False
         before = len(self.wanted)
         for key in keys:

@@ -18,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Many workers update the same rows over and over. Times are simulated, so they are the same on every machine. */
 class HotRowsTest extends Script {
@@ -313,6 +315,21 @@ class HotRowsTest extends Script {
         finish();
 
         assertThat(slow.getMax()).as("four runs, and the waits between").isLessThan(16 * SECOND);
+    }
+
+    @ParameterizedTest(name = "{0} keys of 8 KB, and a function of {1} s")
+    @CsvSource({"25, 11, 3", "125, 7, 4"})
+    void aSlowFunctionOnManyLongHotKeysCommitsWithinTheDefaultTimeout(int count, int seconds, int runs) {
+        start(3, 8);
+        end = world.now() + 40 * SECOND;
+        String[] keys = longKeysAnd(count, 8000);
+        for (String key : keys) {
+            increment(1, Options.DEFAULT, 3 * SECOND, key);
+        }
+        increment(1, Options.DEFAULT, seconds * SECOND, keys);
+        finish();
+
+        assertThat(mostRuns).isEqualTo(runs);
     }
 
     private static String[] longKeysAnd(int keys, int bytes, String... others) {

@@ -44,7 +44,7 @@ final class Turns {
     /** The start of the first attempt: the oldest goes first, so nobody starves. */
     private long ticket;
 
-    /** It doubles with each conflict for which it was too small, lest the transaction starve. */
+    /** It grows fourfold with each conflict for which it was too small, lest the transaction starve. */
     private long allowanceBytes = FIRST_ALLOWANCE_BYTES;
 
     private long keptUntil;
@@ -78,7 +78,7 @@ final class Turns {
         List<ByteString> own =
                 keys.stream().filter(key -> !Notices.isInternal(key)).toList();
         if (own.stream().mapToLong(ByteString::size).sum() > allowanceBytes) {
-            allowanceBytes *= 2;
+            allowanceBytes *= 4;
             return false;
         }
         boolean any = false;
