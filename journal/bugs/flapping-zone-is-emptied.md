@@ -11,6 +11,7 @@ To spare all flapping nodes of a mostly flapping zone lost: they stop flapping a
 
 A second model tester then found a sibling. Once most of a zone was back, its last silent node was given up at once, and its flapping neighbours took no replicas, so those went to the other zones.
 Now a zone is waited for during one more grace period after most of it is back. At first that ended all waiting for a zone if `repair-millis` was 0, as a third tester saw; `aZoneIsWaitedForThoughASingleNodeIsNot` shows it.
+The script still lost half of the zone's replicas after that, since the first node counted as down a moment before the second. So a zone is now waited for once most of it has been silent for half of `down-millis`.
 
 **Test.** `theLastNodeOfAZoneThatComesBackHasItsOwnGracePeriod` fails without the second fix. `ZonesTest.aZoneThatKeepsComingBackKeepsItsReplicas` fails in all three cases without the fix. The tester's script now gets all keys.
 

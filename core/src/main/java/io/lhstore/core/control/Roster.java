@@ -137,14 +137,13 @@ final class Roster {
 
     void review(long now, boolean maintenance) {
         oldestView = Long.MAX_VALUE;
-        Set<String> darkZones = zonesMostly(host -> now - host.heardAt >= downMillis);
         Predicate<NodeLoad> absent = host -> host.absences.counts(now - host.heardAt);
-        Set<String> absentZones = zonesMostly(absent);
+        Set<String> darkZones = darkZones(absent);
         for (NodeLoad host : hosts) {
             long silence = now - host.heardAt;
             host.live = silence < downMillis && !host.removed();
             host.shunned = now < host.shunnedUntil;
-            if (absent.test(host) && absentZones.contains(host.member.getZone())) {
+            if (absent.test(host) && darkZones.contains(host.member.getZone())) {
                 host.absences.shareWithZone();
             }
             if (darkZones.contains(host.member.getZone())) {
@@ -182,7 +181,7 @@ final class Roster {
     }
 
     /** The zones that have lost several nodes, and most of those that they have. */
-    private Set<String> zonesMostly(Predicate<NodeLoad> silent) {
+    private Set<String> darkZones(Predicate<NodeLoad> silent) {
         List<NodeLoad> staying = hosts.stream().filter(host -> !host.retired()).toList();
         if (staying.stream().filter(silent).count() < 2) {
             return Set.of();

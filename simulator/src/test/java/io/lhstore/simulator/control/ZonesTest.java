@@ -90,6 +90,8 @@ class ZonesTest {
         settings = settings.with(Setting.REPAIR_MILLIS, 0);
         start(3, "a1 b1 c1 a2 b2 c2");
         cluster.setAlive(3, false);
+        // Their last reports are not of the same moment.
+        cluster.run(1000);
         cluster.setAlive(6, false);
         cluster.run(15_000);
         assertSpreadNow();
