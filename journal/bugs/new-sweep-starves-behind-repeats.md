@@ -23,4 +23,4 @@ It keeps these rounds in memory, and a new leader begins with the newest alone. 
 
 ## Cost
 
-One number in the leader's memory for each repeat. `Sweeps.start` still tries again with no deadline while other senders' jobs overtake it.
+One number in the leader's memory for each repeat. `Sweeps.start` still tries again with [no deadline](overtaken-sweep-has-no-deadline.md) while other senders' jobs overtake it.
