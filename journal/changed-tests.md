@@ -142,7 +142,10 @@ Others read the changes since 4dba787b.
 | `FullDiskTest` | It takes the last bytes only once the node [gives none back](bugs/full-disk-test-gets-room-back.md). | As strict. |
 | `CompactorTest` | The compaction is held until it is cancelled. | As strict. It still fails if closing cancels nothing. |
 | `ObserversCommandTest`, `StuckRunsTest` | They wait for the failure, and for timestamps, and not for a time. | As strict. |
-| `RecoverCommandTest` | Under load, a new process had probably used up its timeout of 2 s. The message is now checked in the test's own process. | The reader found it weaker, since the exit code and the form of the error went unchecked. That check is back. |
+| `RecoverCommandTest` | Under load, a new process had probably used up its timeout of 2 s. The message is now checked in the test's own process. | The reader found it weaker, since the exit code and the form of the error went unchecked. That check is back, in a second call. |
 | `OperatorCommandsTest` | It writes while `top` runs, which under load had begun after the nodes had forgotten the write. | Slightly **weaker**: a single write need not show. |
 | `LostSweepsFaultsTest`, `RewoundAdditionsTest`, `BackfillCountTest` | Four cases lost their marks. | As strict, or stricter. |
 | `SlowPagesTest`, `FeedTurnsTest` | Their helpers changed. | As strict. |
+| `IncrementalBackupTest`, a refill | It checks the exact count. | Stricter. |
+| The plant `restore-submitted-twice` | It follows the code. | The same bug. |
+| `test_turns.py` | It expects fewer conflicts, since the allowance grows faster. | Stricter. |

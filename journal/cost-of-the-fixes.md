@@ -38,7 +38,7 @@ And at c4bffe64, on a quiet host. Here the ranges of the first and last rows do 
 
 Renewed turns, the room for large values and erasure's pruning were not timed.
 
-And at 7270e14a, which has the release's code. The ranges of the first and last rows do not overlap, and the runs with the fixes differ by 23%. Why was not traced.
+And at 7270e14a. The ranges of the first and last rows do not overlap, and the runs with the fixes differ by 23%. Why was not traced.
 
 | | 0.3.0 | with the fixes | medians |
 |---|---|---|---|
@@ -47,3 +47,13 @@ And at 7270e14a, which has the release's code. The ranges of the first and last 
 | p50 at 500 a second, in ms | 2.94; 3.15; 3.38 | 3.74; 4.74; 4.02 | 1.28 |
 
 The earlier start of observers' runs, the queue for large commits and the wait at a deletion's end were not timed.
+
+And at 7a353bcd, which has the release's code. The ranges of the first and last rows do not overlap.
+
+| | 0.3.0 | with the fixes | medians |
+|---|---|---|---|
+| commits a second, 256 at once | 24,255; 25,814; 26,848 | 23,524; 21,033; 23,484 | 0.91 |
+| p99 there, in ms | 20.0; 18.8; 17.2 | 19.5; 22.7; 19.1 | 1.04 |
+| p50 at 500 a second, in ms | 3.26; 3.17; 2.91 | 4.05; 3.68; 3.63 | 1.16 |
+
+Nothing was done for speed in between, so the difference from the table before is probably noise. Backfills under writes [are slower](bugs/backfill-count-lacks-late-step.md), and were timed only on a crowded machine.
