@@ -138,13 +138,16 @@ final class Roster {
     void review(long now, boolean maintenance) {
         oldestView = Long.MAX_VALUE;
         Predicate<NodeLoad> absent = host -> host.absences.counts(now - host.heardAt);
-        Set<String> darkZones = darkZones(absent);
+        Set<String> absentZones = zonesMostly(absent);
+        Set<String> darkZones = zonesMostly(host -> now - host.heardAt >= downMillis);
         for (NodeLoad host : hosts) {
             long silence = now - host.heardAt;
             host.live = silence < downMillis && !host.removed();
             host.shunned = now < host.shunnedUntil;
-            if (absent.test(host) && darkZones.contains(host.member.getZone())) {
+            if (absent.test(host) && absentZones.contains(host.member.getZone())) {
                 host.absences.shareWithZone();
+                // One of them is the first to count as down.
+                host.zoneAwaitedUntil = Math.max(host.zoneAwaitedUntil, now);
             }
             if (darkZones.contains(host.member.getZone())) {
                 // The nodes of a zone don't all come back at once.
@@ -181,7 +184,7 @@ final class Roster {
     }
 
     /** The zones that have lost several nodes, and most of those that they have. */
-    private Set<String> darkZones(Predicate<NodeLoad> silent) {
+    private Set<String> zonesMostly(Predicate<NodeLoad> silent) {
         List<NodeLoad> staying = hosts.stream().filter(host -> !host.retired()).toList();
         if (staying.stream().filter(silent).count() < 2) {
             return Set.of();

@@ -97,6 +97,14 @@ class ZonesTest {
         assertSpreadNow();
     }
 
+    @Test
+    void aDeadNodeIsRepairedThoughItsNeighbourPauses() {
+        start(3, "a1 b1 c1 a2 b2 c2");
+        cluster.setAlive(6, false);
+        flap(8, 1800, 3);
+        assertThat(cluster.layout.member(6).getLost()).isTrue();
+    }
+
     private void flap(int times, long silenceMillis, Integer... nodes) {
         for (int time = 0; time < times; time++) {
             List.of(nodes).forEach(node -> cluster.setAlive(node, false));
