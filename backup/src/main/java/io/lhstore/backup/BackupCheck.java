@@ -1,5 +1,10 @@
 package io.lhstore.backup;
 
+import io.lhstore.backup.archive.Archive;
+import io.lhstore.backup.format.Chain;
+import io.lhstore.backup.format.Contents;
+import io.lhstore.backup.format.DamagedBackupException;
+import io.lhstore.backup.format.Tally;
 import io.lhstore.client.Gap;
 import io.lhstore.client.Gaps;
 import io.lhstore.protocol.Range;

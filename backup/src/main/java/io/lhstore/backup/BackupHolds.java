@@ -1,5 +1,7 @@
 package io.lhstore.backup;
 
+import io.lhstore.backup.format.Parent;
+import io.lhstore.backup.format.Plan;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.UnavailableException;

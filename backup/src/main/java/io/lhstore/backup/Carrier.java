@@ -1,5 +1,6 @@
 package io.lhstore.backup;
 
+import io.lhstore.backup.format.Tally;
 import io.lhstore.client.StoreException;
 import io.lhstore.client.admin.Restores;
 import io.lhstore.protocol.wire.ClusterJob;

@@ -1,5 +1,6 @@
 package io.lhstore.backup;
 
+import io.lhstore.backup.format.Tally;
 import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.RefusedException;

@@ -1,5 +1,9 @@
 package io.lhstore.backup;
 
+import io.lhstore.backup.archive.Archive;
+import io.lhstore.backup.format.PartFile;
+import io.lhstore.backup.format.PartReader;
+import io.lhstore.backup.format.Tally;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.Store;

@@ -1,5 +1,8 @@
 package io.lhstore.backup;
 
+import io.lhstore.backup.archive.Archive;
+import io.lhstore.backup.archive.FolderArchive;
+import io.lhstore.backup.format.Tally;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
@@ -22,7 +25,7 @@ import java.util.function.Consumer;
  * Gives up on work in a folder whose mount hangs. The work's own calls can't have a deadline, since a large file may
  * take minutes to sync. So while the work stands still, a call that is always quick is made beside it.
  */
-final class FolderWatch {
+public final class FolderWatch {
     /** The folder may be sound for every other node. */
     static final class StuckException extends IOException {
         private static final long serialVersionUID = 1;
@@ -45,7 +48,7 @@ final class FolderWatch {
         this(threads, Duration.ofSeconds(30), FolderWatch::touch);
     }
 
-    FolderWatch(ThreadFactory threads, Duration patience, Consumer<Path> probe) {
+    public FolderWatch(ThreadFactory threads, Duration patience, Consumer<Path> probe) {
         this.threads = threads;
         this.patience = patience;
         this.probe = probe;
@@ -55,7 +58,7 @@ final class FolderWatch {
      * Watches that place, and each other that the work tells its tally of. Work that is given up keeps its thread until
      * the mount answers, and then finds its tally abandoned.
      */
-    <T> T run(String url, Tally tally, Callable<T> work) throws IOException {
+    public <T> T run(String url, Tally tally, Callable<T> work) throws IOException {
         FutureTask<T> task = new FutureTask<>(work);
         tally.use(url);
         requireAnswers(tally);

@@ -1,5 +1,6 @@
 package io.lhstore.backup;
 
+import io.lhstore.backup.format.Tally;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Backups;
 import io.lhstore.protocol.wire.Errand;

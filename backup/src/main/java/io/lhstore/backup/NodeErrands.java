@@ -1,9 +1,11 @@
 package io.lhstore.backup;
 
+import io.lhstore.backup.archive.PlaceRefusedException;
+import io.lhstore.backup.format.Tally;
 import io.lhstore.client.Store;
 import io.lhstore.client.StoreException;
 import io.lhstore.client.admin.Copying;
-import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.ErrandState;

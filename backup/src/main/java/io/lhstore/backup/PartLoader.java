@@ -1,6 +1,11 @@
 package io.lhstore.backup;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.backup.archive.Archive;
+import io.lhstore.backup.format.DamagedBackupException;
+import io.lhstore.backup.format.MergedLinks;
+import io.lhstore.backup.format.PartFile;
+import io.lhstore.backup.format.Tally;
 import io.lhstore.client.Key;
 import io.lhstore.client.Observers;
 import io.lhstore.client.RefusedException;
@@ -73,7 +78,7 @@ final class PartLoader {
         }
     }
 
-    /** The file's {@code load} is empty unless this part takes its {@link Strays}. */
+    /** The file's {@code load} is empty unless this part takes its {@link io.lhstore.backup.format.Strays}. */
     private void notice(Errand.Read file, ByteString notice) {
         Range own = PartFile.range(file.getFile());
         long position = Keys.position(notice);

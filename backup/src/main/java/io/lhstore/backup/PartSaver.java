@@ -1,5 +1,11 @@
 package io.lhstore.backup;
 
+import io.lhstore.backup.archive.Archive;
+import io.lhstore.backup.archive.Digests;
+import io.lhstore.backup.format.DamagedBackupException;
+import io.lhstore.backup.format.PartFile;
+import io.lhstore.backup.format.PartReader;
+import io.lhstore.backup.format.Tally;
 import io.lhstore.client.Gap;
 import io.lhstore.client.Gaps;
 import io.lhstore.client.Observers;
@@ -77,7 +83,7 @@ final class PartSaver {
         Pager pages = since != 0
                 ? copying.changes(since, save.getTimestamp(), scan, false)
                 : copying.pages(save.getTimestamp(), skipUnavailable ? scan.skipUnavailable(fresh) : scan);
-        MessageDigest digest = Contents.digest("SHA-256");
+        MessageDigest digest = Digests.of("SHA-256");
         // A director that wakes from a pause gives its order again, and the file of the first run may be listed by now.
         String name = save.hasLabel()
                 ? PartFile.name(save.getLabel(), ThreadLocalRandom.current().nextInt())

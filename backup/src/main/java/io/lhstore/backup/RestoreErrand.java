@@ -1,13 +1,17 @@
 package io.lhstore.backup;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.backup.archive.Archive;
+import io.lhstore.backup.format.Chain;
+import io.lhstore.backup.format.Contents;
+import io.lhstore.backup.format.Tally;
 import io.lhstore.client.Entry;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Restores;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.Restorations;
+import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
 import io.lhstore.protocol.wire.Errand;

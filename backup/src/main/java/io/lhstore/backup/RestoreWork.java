@@ -1,8 +1,13 @@
 package io.lhstore.backup;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.backup.archive.Archive;
+import io.lhstore.backup.format.Chain;
+import io.lhstore.backup.format.Contents;
+import io.lhstore.backup.format.Strays;
+import io.lhstore.backup.format.Tally;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.Restorations;
+import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.ErrandState;

@@ -2,6 +2,7 @@ package io.lhstore.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.backup.format.Tally;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Copying.SilentNodeException;
 import io.lhstore.protocol.wire.Errand;

@@ -3,6 +3,7 @@ package io.lhstore.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lhstore.backup.format.Tally;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;

@@ -3,6 +3,12 @@ package io.lhstore.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.backup.archive.Archive;
+import io.lhstore.backup.archive.Digests;
+import io.lhstore.backup.archive.FolderArchive;
+import io.lhstore.backup.format.Contents;
+import io.lhstore.backup.format.PartFile;
+import io.lhstore.backup.format.Plan;
 import io.lhstore.client.driver.ValueCodec;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Lh;
@@ -64,7 +70,7 @@ final class GeneratedBackup {
                 .sorted(Comparator.comparing(Response.Entry::getKey, Keys.ORDER))
                 .toList();
         PartLabel label = PartFile.label(plan.cluster(), plan.job(), 0, plan.timestamp(), range);
-        MessageDigest digest = Contents.digest("SHA-256");
+        MessageDigest digest = Digests.of("SHA-256");
         try {
             archive.write(PartFile.name(label, 0), out -> {
                 PartFile file = new PartFile(new DigestOutputStream(out, digest), label);

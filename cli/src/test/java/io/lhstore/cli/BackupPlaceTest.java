@@ -2,6 +2,7 @@ package io.lhstore.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.cli.backup.BackupCommands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

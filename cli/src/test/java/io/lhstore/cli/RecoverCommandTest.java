@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.cli.backup.RecoverCommand;
+import io.lhstore.cli.shared.Exit;
 import io.lhstore.client.Cursor;
 import io.lhstore.client.Key;
 import io.lhstore.client.Scan;

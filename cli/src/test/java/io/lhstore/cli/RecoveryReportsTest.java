@@ -2,6 +2,7 @@ package io.lhstore.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.cli.backup.RecoveryReports;
 import io.lhstore.client.admin.Sweep;
 import org.junit.jupiter.api.Test;
 

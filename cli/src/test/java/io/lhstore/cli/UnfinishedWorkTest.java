@@ -2,6 +2,7 @@ package io.lhstore.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.cli.shared.Exit;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;

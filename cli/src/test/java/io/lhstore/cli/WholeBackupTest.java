@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.backup.LocalBackups;
+import io.lhstore.cli.backup.BackupCommands;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Backups;
 import io.lhstore.server.LocalCluster;

@@ -7,7 +7,7 @@ import io.lhstore.client.driver.ClusterObservers;
 import io.lhstore.client.driver.Lanes;
 import io.lhstore.client.driver.Threads;
 import io.lhstore.client.engine.Engine;
-import io.lhstore.client.engine.Options;
+import io.lhstore.client.engine.calls.Options;
 import io.lhstore.transport.Address;
 import io.lhstore.transport.Tls;
 import java.nio.file.Path;

@@ -89,7 +89,7 @@ public final class Keys {
                 && hashOfRow(row(key)) == hash(key);
     }
 
-    static int rowLength(ByteString key) {
+    public static int rowLength(ByteString key) {
         return (key.byteAt(POSITION_BYTES) & 0xff) << 8 | (key.byteAt(POSITION_BYTES + 1) & 0xff);
     }
 }

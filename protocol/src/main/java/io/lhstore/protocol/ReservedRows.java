@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 
 /** The rows that are the store's own. No user writes them, and no scan, list of changes or observer shows them. */
 public final class ReservedRows {
-    static final String OBSERVERS_ROW = "the row ff 6c 68 6e 6f 74 65 ff is reserved";
+    public static final String OBSERVERS_ROW = "the row ff 6c 68 6e 6f 74 65 ff is reserved";
 
     private static final long STAND_IN_PREFIX = 0xFF6C_6870_7269_6DFFL;
     private static final int STAND_IN_BYTES = 2 * Long.BYTES;
@@ -13,7 +13,7 @@ public final class ReservedRows {
     /** A restore of 0.2.0 gives this key a value before it loads its first key, and deletes it after its last. */
     public static final ByteString RESTORE_MARK = standIn(0);
 
-    /** From this {@link FeatureLevel} on, the table says whether the mark is there. */
+    /** From this {@link io.lhstore.protocol.table.FeatureLevel} on, the table says whether the mark is there. */
     public static final int RESTORE_MARK_LEVEL = 4;
 
     private ReservedRows() {}
@@ -33,7 +33,7 @@ public final class ReservedRows {
                 && Keys.position(key.substring(Keys.HEADER_BYTES)) == STAND_IN_PREFIX;
     }
 
-    static boolean isObserversRow(ByteString row) {
+    public static boolean isObserversRow(ByteString row) {
         return row.size() == Long.BYTES && Notices.isInternal(Keys.encode(row.toByteArray(), new byte[1]));
     }
 

@@ -10,7 +10,14 @@ public final class Timestamps {
     /** In the year 2100. A clock or a request that says more is broken, and to follow it would use up the timestamps. */
     public static final long LATEST_BELIEVED = ofMillis(4_102_444_800_000L);
 
+    /** Leaves the oracle a century of room. */
+    public static final long LARGEST = 1L << 62;
+
     private Timestamps() {}
+
+    public static boolean isValid(long timestamp) {
+        return timestamp > 0 && timestamp < LARGEST;
+    }
 
     /** Of a time or a span. One that is too long for a timestamp, above 139 years, counts as the longest. */
     public static long ofMillis(long millis) {

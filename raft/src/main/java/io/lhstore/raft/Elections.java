@@ -1,6 +1,6 @@
 package io.lhstore.raft;
 
-import io.lhstore.protocol.Generations;
+import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.RaftMessage.Kind;
 import java.util.random.RandomGenerator;

@@ -4,7 +4,7 @@ import io.lhstore.core.node.MisconfiguredException;
 import io.lhstore.core.node.RestartException;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
-import io.lhstore.protocol.FeatureLevel;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.server.net.NetworkConfig;
 import io.lhstore.server.net.Role;

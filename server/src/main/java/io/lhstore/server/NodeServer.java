@@ -2,7 +2,7 @@ package io.lhstore.server;
 
 import io.lhstore.backup.NodeErrands;
 import io.lhstore.client.Store;
-import io.lhstore.client.engine.EngineCoordinator;
+import io.lhstore.client.engine.coordinator.EngineCoordinator;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Environment;
 import io.lhstore.core.io.Workers.Lane;

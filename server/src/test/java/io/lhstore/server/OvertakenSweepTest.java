@@ -6,7 +6,7 @@ import io.lhstore.client.Store;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Sweep;
 import io.lhstore.core.testing.KnownIssue;
-import io.lhstore.protocol.FeatureLevel;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.JobOrder;

@@ -7,6 +7,10 @@ import io.lhstore.client.StoreException;
 import io.lhstore.client.admin.Recovery;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.Member;
+import io.lhstore.simulator.cluster.Advice;
+import io.lhstore.simulator.cluster.Client;
+import io.lhstore.simulator.cluster.Cluster;
+import io.lhstore.simulator.cluster.Health;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
@@ -22,7 +26,7 @@ import java.util.Optional;
  * destroyed, emptied, or only cut off and later back. The command is killed at any point, and run again.
  */
 final class Disaster {
-    private static final long PATIENCE = 4 * Simulation.PATIENCE;
+    private static final long PATIENCE = 4 * Cluster.PATIENCE;
 
     private final Cluster cluster;
     private final World world;

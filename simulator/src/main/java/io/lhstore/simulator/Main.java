@@ -1,7 +1,9 @@
 package io.lhstore.simulator;
 
 import io.lhstore.simulator.Simulation.Result;
+import io.lhstore.simulator.cluster.Scenario;
 import io.lhstore.simulator.control.ControlScale;
+import io.lhstore.simulator.scale.Scale;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;

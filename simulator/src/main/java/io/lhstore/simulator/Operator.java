@@ -3,6 +3,8 @@ package io.lhstore.simulator;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member;
+import io.lhstore.simulator.cluster.Cluster;
+import io.lhstore.simulator.cluster.Scenario;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.World;

@@ -9,12 +9,16 @@ import io.lhstore.client.admin.Casualty;
 import io.lhstore.client.admin.Loss;
 import io.lhstore.client.admin.Recovery;
 import io.lhstore.client.engine.Engine;
-import io.lhstore.client.engine.Options;
-import io.lhstore.protocol.Layout;
+import io.lhstore.client.engine.calls.Options;
+import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.cluster.Client;
+import io.lhstore.simulator.cluster.Cluster;
+import io.lhstore.simulator.load.Restorer;
+import io.lhstore.simulator.load.Worker;
 import io.lhstore.simulator.world.Violation;
 import io.lhstore.simulator.world.Wires;
 import java.util.ArrayList;
@@ -160,8 +164,7 @@ final class Rescuer implements Recovery.Link {
     }
 
     private <T> T finish(CompletableFuture<T> future) {
-        Violation.unless(
-                cluster.world.runUntil(future::isDone, Simulation.PATIENCE), () -> "the rescuer got no answer");
+        Violation.unless(cluster.world.runUntil(future::isDone, Cluster.PATIENCE), () -> "the rescuer got no answer");
         return future.join();
     }
 }

@@ -10,6 +10,16 @@ import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.simulator.cluster.Cluster;
+import io.lhstore.simulator.cluster.Fault;
+import io.lhstore.simulator.cluster.Health;
+import io.lhstore.simulator.cluster.Scenario;
+import io.lhstore.simulator.load.LossCheck;
+import io.lhstore.simulator.load.Mirror;
+import io.lhstore.simulator.load.Observing;
+import io.lhstore.simulator.load.Restorer;
+import io.lhstore.simulator.load.Sweeping;
+import io.lhstore.simulator.load.Workload;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.FrameText;
 import io.lhstore.simulator.world.Hardware;
@@ -28,9 +38,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One seed's run: load and faults, then healing, and then every check. */
 public final class Simulation {
-    /** How long a healed cluster may take over each thing that is demanded of it. */
-    static final long PATIENCE = 60 * SECOND;
-
     /** In a larger file, a drain may have to move every bucket, and a node sends only one or two at a time. */
     private static final int SMALL_FILE = 100;
 
@@ -99,7 +106,7 @@ public final class Simulation {
                 .setBucketBytes(scenario.bucketBytes())
                 .setRetentionMillis(scenario.retentionMillis()));
         if (dice.chance(0.9)) {
-            world.await(PATIENCE, () -> new Health(cluster).groups());
+            world.await(Cluster.PATIENCE, () -> new Health(cluster).groups());
         }
 
         Workload workload = new Workload(cluster, scenario);
@@ -141,8 +148,8 @@ public final class Simulation {
         sweeping.ifPresent(Sweeping::calmDown);
         world.after(8 * SECOND, operator::keepRemovingTheDead);
 
-        world.await(PATIENCE, restorer::unfinished);
-        world.await(PATIENCE, workload::unfinished);
+        world.await(Cluster.PATIENCE, restorer::unfinished);
+        world.await(Cluster.PATIENCE, workload::unfinished);
         workload.check();
         if (nemesis.mayHaveCostAMajority() && waitsForALostMajority()) {
             world.count("runs that lost a majority", 1);
@@ -159,7 +166,7 @@ public final class Simulation {
         // Before the audit, which would resolve the locks that it met.
         awaitRest();
         workload.audit();
-        world.await(PATIENCE, workload::unfinished);
+        world.await(Cluster.PATIENCE, workload::unfinished);
         observing.ifPresent(Observing::awaitIdle);
         awaitRest();
         workload.check();
@@ -203,8 +210,8 @@ public final class Simulation {
         workload.stop();
         operator.keepRemovingTheDead();
         restorer.rejoin();
-        world.await(PATIENCE, restorer::unfinished);
-        world.await(PATIENCE, workload::unfinished);
+        world.await(Cluster.PATIENCE, restorer::unfinished);
+        world.await(Cluster.PATIENCE, workload::unfinished);
         serveAgain(new Rescuer(cluster), restorer);
         auditLosses(workload, observing);
         if (losses.check(restorer, _ -> false)) {
@@ -222,7 +229,7 @@ public final class Simulation {
         awaitRest();
         workload.expectLosses();
         workload.audit();
-        world.await(PATIENCE, workload::unfinished);
+        world.await(Cluster.PATIENCE, workload::unfinished);
         observing.ifPresent(Observing::awaitIdle);
         // The commits of its secondaries linger, and reach the rows only after their locks are gone.
         awaitRest();
@@ -262,7 +269,7 @@ public final class Simulation {
     }
 
     private boolean waitsForALostMajority() {
-        for (long end = world.now() + PATIENCE / 3; world.now() < end; world.run(SECOND)) {
+        for (long end = world.now() + Cluster.PATIENCE / 3; world.now() < end; world.run(SECOND)) {
             if (!new Health(cluster).hasLostMajority()) {
                 return false;
             }
@@ -294,9 +301,9 @@ public final class Simulation {
     private void awaitRest() {
         // A long run leaves more history, and gets more time while that is being copied. The file may still be growing.
         long began = world.now();
-        long most = Math.max(PATIENCE, 2 * scenario.duration());
+        long most = Math.max(Cluster.PATIENCE, 2 * scenario.duration());
         world.await(
-                () -> Math.clamp(copiedAt + 10 * SECOND - began, PATIENCE, most)
+                () -> Math.clamp(copiedAt + 10 * SECOND - began, Cluster.PATIENCE, most)
                         + Math.max(0, cluster.layout.buckets() - SMALL_FILE) * PATIENCE_PER_BUCKET,
                 () -> new Health(cluster).unrest());
     }

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.Activity;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.simulator.cluster.Client;
+import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Host;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -13,6 +13,7 @@ import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.protocol.wire.SweepTask.Action;
+import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.World;
 import java.util.HashSet;

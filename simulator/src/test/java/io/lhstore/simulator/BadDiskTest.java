@@ -11,6 +11,7 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.Holdup;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Host;
 import java.util.ArrayList;
 import java.util.List;

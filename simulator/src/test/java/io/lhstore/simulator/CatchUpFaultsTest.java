@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.simulator.cluster.Limps;
 import io.lhstore.simulator.world.Host;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.BeforeEach;

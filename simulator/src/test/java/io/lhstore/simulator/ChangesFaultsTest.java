@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What the seeds' {@link Mirror} seldom meets, since the safe point hardly moves in a short run. */
+/** What the seeds' {@link io.lhstore.simulator.load.Mirror} seldom meets, since the safe point hardly moves in a short run. */
 class ChangesFaultsTest extends Script {
     @BeforeEach
     void shortenTheRetention() {

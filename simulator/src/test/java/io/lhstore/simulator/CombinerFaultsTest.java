@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.checker.History;
-import io.lhstore.client.engine.Backlogs;
+import io.lhstore.client.engine.observe.Backlogs;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.simulator.cluster.Cluster;
+import io.lhstore.simulator.load.Recorded;
+import io.lhstore.simulator.load.Restorer;
+import io.lhstore.simulator.load.SavedKeys;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,7 +65,7 @@ class CombinerFaultsTest extends Script {
         Restorer restorer = new Restorer(cluster, new History());
         SavedKeys backup = new SavedKeys("backup", Map.of(LAST + "record", "1"), 1);
         restorer.restore(backup, backup.plan(), false, 0, () -> {});
-        world.await(Simulation.PATIENCE, restorer::unfinished);
+        world.await(Cluster.PATIENCE, restorer::unfinished);
 
         assertThat(Backlogs.isEmpty(survey())).isFalse();
         assertThat(notified()).containsExactly(Recorded.encode(LAST));

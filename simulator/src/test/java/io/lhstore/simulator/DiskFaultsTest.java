@@ -15,6 +15,7 @@ import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.SnapshotPart;
+import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.MemoryLog;

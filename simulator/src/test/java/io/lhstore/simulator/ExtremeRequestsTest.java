@@ -9,6 +9,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Host;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -4,6 +4,7 @@ import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.protocol.Groups;
+import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -21,6 +21,8 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.SweepTask;
 import io.lhstore.protocol.wire.SweepTask.Action;
+import io.lhstore.simulator.cluster.Cluster;
+import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -234,7 +236,7 @@ class ForgottenOrdersFaultsTest extends Script {
     }
 
     private ClusterJob end(ClusterJob job) {
-        for (long end = world.now() + Simulation.PATIENCE; ; seconds(1)) {
+        for (long end = world.now() + Cluster.PATIENCE; ; seconds(1)) {
             ClusterJob now = order(JobOrder.newBuilder()).stream()
                     .filter(any -> any.getId() == job.getId())
                     .findAny()

@@ -15,6 +15,7 @@ import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.RecoveryPlan.Stage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.cluster.Advice;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
 import java.util.ArrayList;

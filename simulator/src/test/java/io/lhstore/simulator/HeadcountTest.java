@@ -4,14 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.client.UnavailableException;
-import io.lhstore.client.engine.Feed;
-import io.lhstore.client.engine.Headcount;
+import io.lhstore.client.engine.observe.Feed;
+import io.lhstore.client.engine.observe.Headcount;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Enlist;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.world.Host;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.NullMarked;

@@ -4,11 +4,13 @@ import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lhstore.client.engine.Feed;
+import io.lhstore.client.engine.observe.Feed;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.simulator.cluster.Client;
+import io.lhstore.simulator.load.Worker;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Latency;
 import io.lhstore.simulator.world.Processor;

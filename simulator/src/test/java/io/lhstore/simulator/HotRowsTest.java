@@ -5,10 +5,13 @@ import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.lhstore.client.engine.Options;
+import io.lhstore.client.engine.calls.Options;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.cluster.Client;
+import io.lhstore.simulator.load.Programs;
+import io.lhstore.simulator.load.Worker;
 import io.lhstore.simulator.world.Latency;
 import io.lhstore.simulator.world.Wires.Weather;
 import java.util.ArrayList;

@@ -7,13 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.core.node.MisconfiguredException;
 import io.lhstore.core.settings.Settings;
-import io.lhstore.protocol.FeatureLevel;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.protocol.wire.Start;
+import io.lhstore.simulator.cluster.Probe;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Hardware;
 import io.lhstore.simulator.world.Host;

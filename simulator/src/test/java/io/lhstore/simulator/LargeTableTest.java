@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.wire.Member;
+import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.world.Host;
 import org.junit.jupiter.api.Test;
 

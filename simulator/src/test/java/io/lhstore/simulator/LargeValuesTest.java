@@ -12,6 +12,8 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.cluster.Client;
+import io.lhstore.simulator.load.Recorded;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;

@@ -9,6 +9,7 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Host;
 import java.util.ArrayList;
 import java.util.List;

@@ -11,6 +11,7 @@ import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.cluster.Advice;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Hardware;
 import io.lhstore.simulator.world.Host;

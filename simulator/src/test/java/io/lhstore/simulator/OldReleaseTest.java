@@ -3,10 +3,10 @@ package io.lhstore.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.lhstore.protocol.Generations;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.Lineages;
+import io.lhstore.protocol.table.Generations;
+import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.HoldOrder;

@@ -12,6 +12,7 @@ import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Member.Role;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.simulator.cluster.Limps;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Latency;

@@ -2,7 +2,7 @@ package io.lhstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lhstore.protocol.Generations;
+import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.PeerMessage;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.RefusedException;
-import io.lhstore.client.engine.Backlogs;
+import io.lhstore.client.engine.observe.Backlogs;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
@@ -14,8 +14,8 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.Restorations;
 import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
@@ -30,6 +30,10 @@ import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.RestorePlan.Phase;
+import io.lhstore.simulator.cluster.Cluster;
+import io.lhstore.simulator.load.Recorded;
+import io.lhstore.simulator.load.Restorer;
+import io.lhstore.simulator.load.SavedKeys;
 import io.lhstore.simulator.world.Host;
 import java.util.ArrayList;
 import java.util.List;
@@ -334,7 +338,7 @@ class RestoreFaultsTest extends Script {
 
         reach(job -> job.getState() == State.DONE);
 
-        world.await(Simulation.PATIENCE, restorer::unfinished);
+        world.await(Cluster.PATIENCE, restorer::unfinished);
         backup.values().forEach((key, value) -> assertThat(get(key)).isEqualTo(value));
         drained.start();
     }
@@ -353,7 +357,7 @@ class RestoreFaultsTest extends Script {
         seconds(3);
         wake.run();
 
-        world.await(Simulation.PATIENCE, restorer::unfinished);
+        world.await(Cluster.PATIENCE, restorer::unfinished);
         backup.values().forEach((key, value) -> assertThat(get(key)).isEqualTo(value));
         carrier.start();
     }
@@ -666,7 +670,7 @@ class RestoreFaultsTest extends Script {
     }
 
     private ClusterJob reach(Predicate<ClusterJob> wanted) {
-        for (long end = world.now() + Simulation.PATIENCE; ; world.run(20 * MILLI)) {
+        for (long end = world.now() + Cluster.PATIENCE; ; world.run(20 * MILLI)) {
             ClusterJob job = order(ClusterJob.getDefaultInstance(), JobOrder.newBuilder());
             if (job != null && wanted.test(job)) {
                 return job;

@@ -10,6 +10,8 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.cluster.Client;
+import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

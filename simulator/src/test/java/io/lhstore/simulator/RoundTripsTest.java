@@ -4,6 +4,7 @@ import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.protocol.wire.Member.Role;
+import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Latency;
 import io.lhstore.simulator.world.Wires;
 import java.util.List;

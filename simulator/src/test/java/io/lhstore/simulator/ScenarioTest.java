@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.simulator.cluster.Scenario;
 import io.lhstore.simulator.world.Dice;
 import java.util.List;
 import java.util.SplittableRandom;

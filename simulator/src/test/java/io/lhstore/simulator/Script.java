@@ -8,18 +8,24 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.lhstore.checker.History;
 import io.lhstore.client.engine.Engine;
-import io.lhstore.client.engine.Options;
+import io.lhstore.client.engine.calls.Options;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
-import io.lhstore.protocol.FeatureLevel;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member.Role;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.cluster.Client;
+import io.lhstore.simulator.cluster.Cluster;
+import io.lhstore.simulator.cluster.Health;
+import io.lhstore.simulator.cluster.Probe;
+import io.lhstore.simulator.load.Recorded;
+import io.lhstore.simulator.load.Worker;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Hardware;
 import io.lhstore.simulator.world.Host;
@@ -84,16 +90,16 @@ abstract class Script {
     }
 
     void awaitRest() {
-        world.await(Simulation.PATIENCE, () -> new Health(cluster).unrest());
+        world.await(Cluster.PATIENCE, () -> new Health(cluster).unrest());
     }
 
     void until(String what, BooleanSupplier condition) {
-        assertThat(world.runUntil(condition, Simulation.PATIENCE)).as(what).isTrue();
+        assertThat(world.runUntil(condition, Cluster.PATIENCE)).as(what).isTrue();
     }
 
     /** For conditions that look inside the nodes, which is too slow to do after every event. */
     void eventually(String what, BooleanSupplier condition) {
-        for (long end = world.now() + Simulation.PATIENCE; !condition.getAsBoolean(); world.run(10 * MILLI)) {
+        for (long end = world.now() + Cluster.PATIENCE; !condition.getAsBoolean(); world.run(10 * MILLI)) {
             assertThat(world.now()).as(what).isLessThan(end);
         }
     }

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.settings.Counter;
 import io.lhstore.simulator.Simulation.Result;
+import io.lhstore.simulator.cluster.Fault;
+import io.lhstore.simulator.cluster.Scenario;
+import io.lhstore.simulator.cluster.Step;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

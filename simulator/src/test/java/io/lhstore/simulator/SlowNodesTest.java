@@ -10,6 +10,8 @@ import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.PeerMessage;
+import io.lhstore.simulator.cluster.Client;
+import io.lhstore.simulator.cluster.Limps;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Wires;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.lhstore.simulator;
 import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lhstore.client.engine.Options;
+import io.lhstore.client.engine.calls.Options;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.Frame;
@@ -14,6 +14,8 @@ import io.lhstore.protocol.wire.RaftMessage.Kind;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.simulator.cluster.Client;
+import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Wires;
 import java.util.ArrayList;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member.Role;
+import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
 import java.util.stream.Stream;

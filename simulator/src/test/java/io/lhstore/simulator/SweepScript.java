@@ -14,6 +14,8 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask;
 import io.lhstore.protocol.wire.SweepTask.Action;
+import io.lhstore.simulator.cluster.Cluster;
+import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.World;
 import java.util.Comparator;
@@ -84,7 +86,7 @@ abstract class SweepScript extends Script {
     }
 
     ClusterJob reach(ClusterJob job, Predicate<ClusterJob> wanted) {
-        for (long end = world.now() + Simulation.PATIENCE; ; world.run(100 * World.MILLI)) {
+        for (long end = world.now() + Cluster.PATIENCE; ; world.run(100 * World.MILLI)) {
             ClusterJob now = order(JobOrder.newBuilder()).stream()
                     .filter(any -> any.getId() == job.getId())
                     .findAny()

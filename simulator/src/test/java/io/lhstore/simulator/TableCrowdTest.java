@@ -9,6 +9,7 @@ import io.lhstore.protocol.wire.Member.Role;
 import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Table;
+import io.lhstore.simulator.cluster.Cluster;
 import io.lhstore.simulator.world.Hardware;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.World;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.simulator.cluster.Client;
+import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Host;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;

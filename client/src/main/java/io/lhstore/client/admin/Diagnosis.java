@@ -1,13 +1,15 @@
 package io.lhstore.client.admin;
 
-import io.lhstore.protocol.FeatureLevel;
-import io.lhstore.protocol.Generations;
+import io.lhstore.client.admin.survey.NodeTrouble;
+import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.protocol.Groups;
-import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lh;
-import io.lhstore.protocol.Operation;
-import io.lhstore.protocol.RecoveryPlans;
-import io.lhstore.protocol.SweepPlans;
+import io.lhstore.protocol.request.Operation;
+import io.lhstore.protocol.table.FeatureLevel;
+import io.lhstore.protocol.table.Generations;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.RecoveryPlans;
+import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;

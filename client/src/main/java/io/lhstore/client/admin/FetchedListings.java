@@ -1,8 +1,8 @@
 package io.lhstore.client.admin;
 
 import io.lhstore.client.UnavailableException;
-import io.lhstore.protocol.Generations;
-import io.lhstore.protocol.TablePages;
+import io.lhstore.protocol.table.Generations;
+import io.lhstore.protocol.table.TablePages;
 import io.lhstore.protocol.wire.Listing;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request;

@@ -2,10 +2,11 @@ package io.lhstore.client.admin;
 
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Snapshot;
+import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.driver.BlockingTransaction;
 import io.lhstore.client.driver.Driver;
 import io.lhstore.client.engine.Orders;
-import io.lhstore.protocol.Operation;
+import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.HoldOrder;
 import io.lhstore.protocol.wire.Request;

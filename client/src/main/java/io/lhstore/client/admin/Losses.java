@@ -1,14 +1,15 @@
 package io.lhstore.client.admin;
 
 import io.lhstore.client.RefusedException;
-import io.lhstore.protocol.FeatureLevel;
-import io.lhstore.protocol.Generations;
+import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.protocol.Groups;
-import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lh;
-import io.lhstore.protocol.Lineages;
-import io.lhstore.protocol.RecoveryPlans;
-import io.lhstore.protocol.TornTables;
+import io.lhstore.protocol.table.FeatureLevel;
+import io.lhstore.protocol.table.Generations;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.Lineages;
+import io.lhstore.protocol.table.RecoveryPlans;
+import io.lhstore.protocol.table.TornTables;
 import io.lhstore.protocol.wire.Lineage;
 import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.Member;

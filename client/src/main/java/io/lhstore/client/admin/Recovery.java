@@ -2,12 +2,14 @@ package io.lhstore.client.admin;
 
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.UnavailableException;
+import io.lhstore.client.admin.survey.Cluster;
+import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.protocol.Groups;
-import io.lhstore.protocol.Layout;
-import io.lhstore.protocol.Lineages;
-import io.lhstore.protocol.RecoveryPlans;
-import io.lhstore.protocol.StrandedList;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.Lineages;
+import io.lhstore.protocol.table.RecoveryPlans;
+import io.lhstore.protocol.table.StrandedList;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Listing;
 import io.lhstore.protocol.wire.LostGroup;

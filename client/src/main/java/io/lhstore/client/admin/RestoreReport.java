@@ -1,8 +1,9 @@
 package io.lhstore.client.admin;
 
+import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.ReservedRows;
-import io.lhstore.protocol.Restorations;
+import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.JobProgress;
 import io.lhstore.protocol.wire.Member;

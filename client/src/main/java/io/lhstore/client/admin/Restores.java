@@ -2,12 +2,15 @@ package io.lhstore.client.admin;
 
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.UnavailableException;
+import io.lhstore.client.admin.survey.Cluster;
+import io.lhstore.client.admin.survey.Jobs;
+import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.client.driver.Driver;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RangeSet;
 import io.lhstore.protocol.ReservedRows;
-import io.lhstore.protocol.Restorations;
+import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
 import io.lhstore.protocol.wire.Errand;

@@ -1,6 +1,8 @@
 package io.lhstore.client.admin;
 
-import io.lhstore.protocol.Layout;
+import io.lhstore.client.admin.survey.Cluster;
+import io.lhstore.client.admin.survey.Survey;
+import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.NodeInfo;
 import java.util.HashMap;
 import java.util.List;

@@ -1,10 +1,12 @@
 package io.lhstore.client.admin;
 
 import io.lhstore.client.RefusedException;
+import io.lhstore.client.admin.survey.Cluster;
+import io.lhstore.client.admin.survey.Jobs;
 import io.lhstore.client.engine.Orders;
-import io.lhstore.protocol.Layout;
-import io.lhstore.protocol.Operation;
-import io.lhstore.protocol.SweepPlans;
+import io.lhstore.protocol.request.Operation;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.JobOrder;

@@ -1,6 +1,7 @@
 package io.lhstore.client.admin;
 
 import io.lhstore.client.Key;
+import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.protocol.wire.Activity;
 import io.lhstore.protocol.wire.NodeInfo;
 import java.util.ArrayList;

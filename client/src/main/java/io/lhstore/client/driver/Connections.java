@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An engine's sockets, opened on first use. Everything here runs on the engine's event loop. */
-final class Connections implements io.lhstore.client.engine.Transport {
+final class Connections implements io.lhstore.client.engine.calls.Transport {
     private final ClientLoop loop;
     private final @Nullable Tls tls;
     /** Queues an event for the engine, which must not be entered while it is sending. */

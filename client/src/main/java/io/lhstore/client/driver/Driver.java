@@ -2,8 +2,8 @@ package io.lhstore.client.driver;
 
 import io.lhstore.client.Statistics;
 import io.lhstore.client.engine.Engine;
-import io.lhstore.client.engine.KnownCluster;
-import io.lhstore.client.engine.Options;
+import io.lhstore.client.engine.calls.KnownCluster;
+import io.lhstore.client.engine.calls.Options;
 import io.lhstore.transport.Tls;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.util.List;

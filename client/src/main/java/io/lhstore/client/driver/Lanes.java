@@ -1,8 +1,8 @@
 package io.lhstore.client.driver;
 
 import io.lhstore.client.Statistics;
-import io.lhstore.client.engine.KnownCluster;
-import io.lhstore.client.engine.Options;
+import io.lhstore.client.engine.calls.KnownCluster;
+import io.lhstore.client.engine.calls.Options;
 import io.lhstore.transport.Address;
 import io.lhstore.transport.Tls;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.lhstore.client.driver;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.Entry;
-import io.lhstore.client.engine.Backlogs;
+import io.lhstore.client.engine.observe.Backlogs;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;

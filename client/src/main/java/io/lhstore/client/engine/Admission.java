@@ -1,6 +1,9 @@
 package io.lhstore.client.engine;
 
 import io.lhstore.client.UnavailableException;
+import io.lhstore.client.engine.calls.Calls;
+import io.lhstore.client.engine.calls.Tally;
+import io.lhstore.client.engine.calls.Timers;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;

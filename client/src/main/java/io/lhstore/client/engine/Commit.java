@@ -5,9 +5,11 @@ import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.Key;
 import io.lhstore.client.StoreException;
-import io.lhstore.protocol.Operation;
+import io.lhstore.client.engine.calls.Batch;
+import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.SweepMarks;
+import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A commit that a client hands to a node is <em>shared</em>: any number of copies may be at work on it, now or later.
  * Then only the primary may ever say that it failed, or at what timestamp it committed.
  */
-final class Commit {
+public final class Commit {
     /** More secondaries than this are sent through a window, with answers, so that they can't flood a node. */
     private static final int UNACKNOWLEDGED_KEYS = 64;
 
@@ -100,7 +102,7 @@ final class Commit {
     }
 
     /** The first write is the primary. */
-    static Commit shared(
+    public static Commit shared(
             Engine engine,
             long start,
             List<Map.Entry<ByteString, Optional<ByteString>>> writes,
@@ -109,14 +111,13 @@ final class Commit {
         return new Commit(engine, start, writes, turns, deadline, true);
     }
 
-    static boolean needsStandIn(List<Map.Entry<ByteString, Optional<ByteString>>> writes) {
+    public static boolean needsStandIn(List<Map.Entry<ByteString, Optional<ByteString>>> writes) {
         return (long) writes.get(0).getKey().size() * writes.size() > PRIMARY_COPIES_BYTES;
     }
 
     /** Asks the primary for the outcome, and rolls the transaction back if there is none yet. */
-    static Request.Builder settling(ByteString primary, long start) {
-        return Engine.request(primary, start)
-                .setCheck(Request.Check.newBuilder().setAbort(Request.Check.Abort.ALWAYS));
+    public static Request.Builder settling(ByteString primary, long start) {
+        return Calls.request(primary, start).setCheck(Request.Check.newBuilder().setAbort(Request.Check.Abort.ALWAYS));
     }
 
     /** A sweep's tally or else a contended key, since the primary is unlocked first. Otherwise the shortest, since every lock names it. */
@@ -155,7 +156,7 @@ final class Commit {
     }
 
     /** The index of that key, or -1. */
-    int refused() {
+    public int refused() {
         return refused;
     }
 
@@ -164,7 +165,7 @@ final class Commit {
     }
 
     /** After the result: completes when nothing more will be sent. */
-    CompletableFuture<Void> cleanedUp() {
+    public CompletableFuture<Void> cleanedUp() {
         return cleanUp.exceptionally(failure -> null);
     }
 
@@ -173,12 +174,12 @@ final class Commit {
     }
 
     /** Gives the commit timestamp. */
-    CompletableFuture<Long> run() {
+    public CompletableFuture<Long> run() {
         return lock(keys(), this::commitPrimary).thenApply(this::commitSecondaries);
     }
 
     /** Like {@link #run}, but it is rolled back rather than commit above the timestamp that is the latest by then. */
-    CompletableFuture<Long> runUpTo(LongSupplier latest) {
+    public CompletableFuture<Long> runUpTo(LongSupplier latest) {
         this.latest = latest;
         return run();
     }
@@ -244,7 +245,7 @@ final class Commit {
         Request.Prewrite.Builder prewrite =
                 Request.Prewrite.newBuilder().setPrimary(key(0)).setTurn(turns.ticketFor(key(index)));
         writes.get(index).getValue().ifPresent(prewrite::setValue);
-        return Engine.request(key(index), start).setPrewrite(prewrite);
+        return Calls.request(key(index), start).setPrewrite(prewrite);
     }
 
     private @Nullable StoreException judgePrewrite(int index, Response response) {
@@ -307,7 +308,7 @@ final class Commit {
             return;
         }
         engine.calls.start(
-                Engine.request(key(0), start).setCommit(decision.setExcusal(excusal)),
+                Calls.request(key(0), start).setCommit(decision.setExcusal(excusal)),
                 deadline,
                 response -> {
                     switch (response.getCode()) {
@@ -327,10 +328,10 @@ final class Commit {
                 .setSecondary(true)
                 .build();
         if (writes.size() > UNACKNOWLEDGED_KEYS) {
-            cleanUp(writes.size() - 1, i -> Engine.request(key(i + 1), start).setCommit(secondary));
+            cleanUp(writes.size() - 1, i -> Calls.request(key(i + 1), start).setCommit(secondary));
         } else {
             for (int i = 1; i < writes.size(); i++) {
-                engine.calls.post(Engine.request(key(i), start).setCommit(secondary), !mayLinger.get(i));
+                engine.calls.post(Calls.request(key(i), start).setCommit(secondary), !mayLinger.get(i));
             }
         }
         return timestamp;
@@ -369,7 +370,7 @@ final class Commit {
         int skipped = refused > 0 ? refused : sent;
         cleanUp(
                 skipped < sent ? sent - 1 : sent,
-                i -> Engine.request(key(i < skipped ? i : i + 1), start)
+                i -> Calls.request(key(i < skipped ? i : i + 1), start)
                         .setRollback(Request.Rollback.getDefaultInstance()));
         fail(failure);
     }

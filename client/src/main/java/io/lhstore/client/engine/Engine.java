@@ -1,13 +1,24 @@
 package io.lhstore.client.engine;
 
-import com.google.protobuf.ByteString;
 import io.lhstore.client.Outcome;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.Statistics;
 import io.lhstore.client.StoreException;
-import io.lhstore.protocol.Layout;
-import io.lhstore.protocol.Operation;
+import io.lhstore.client.engine.calls.Backoff;
+import io.lhstore.client.engine.calls.BusyNodes;
+import io.lhstore.client.engine.calls.Call;
+import io.lhstore.client.engine.calls.Calls;
+import io.lhstore.client.engine.calls.KnownCluster;
+import io.lhstore.client.engine.calls.Options;
+import io.lhstore.client.engine.calls.Peer;
+import io.lhstore.client.engine.calls.Peers;
+import io.lhstore.client.engine.calls.Router;
+import io.lhstore.client.engine.calls.Tally;
+import io.lhstore.client.engine.calls.Timers;
+import io.lhstore.client.engine.calls.Transport;
+import io.lhstore.protocol.request.Operation;
+import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -25,11 +36,11 @@ public final class Engine {
     private static final int READS_AT_ONCE = 1024;
 
     final Options options;
-    final Timers timers = new Timers();
+    public final Timers timers = new Timers();
     final Tally tally = new Tally();
     final Restraint restraint = new Restraint(timers);
     final Backoff backoff;
-    final Calls calls;
+    public final Calls calls;
     final Oracle oracle;
     final Renewals renewals;
     final BusyNodes busyNodes;
@@ -241,7 +252,7 @@ public final class Engine {
         return new RefusedException(("unexpected answer " + response.getCode() + " " + detail).strip());
     }
 
-    CompletableFuture<Response> call(Request.Builder request, long deadline) {
+    public CompletableFuture<Response> call(Request.Builder request, long deadline) {
         return call(null, request, deadline);
     }
 
@@ -254,7 +265,7 @@ public final class Engine {
     }
 
     /** For an engine that runs on a node. */
-    void leaveRoutingTo(String address) {
+    public void leaveRoutingTo(String address) {
         router.leaveTo(peers.at(address));
         onNode = true;
     }
@@ -265,19 +276,15 @@ public final class Engine {
     }
 
     /** The table as far as this client has fetched it. */
-    Layout layout() {
+    public Layout layout() {
         return router.layout();
     }
 
-    Peer peer(String address) {
+    public Peer peer(String address) {
         return peers.at(address);
     }
 
-    long deadline() {
+    public long deadline() {
         return timers.now() + options.timeoutMillis();
-    }
-
-    static Request.Builder request(ByteString key, long timestamp) {
-        return Request.newBuilder().setKey(key).setTimestamp(timestamp);
     }
 }

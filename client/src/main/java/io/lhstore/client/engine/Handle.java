@@ -1,6 +1,7 @@
 package io.lhstore.client.engine;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.client.engine.calls.KnownCluster;
 import io.lhstore.protocol.Keys;
 import java.nio.ByteBuffer;
 import java.util.Base64;

@@ -1,6 +1,8 @@
 package io.lhstore.client.engine;
 
 import io.lhstore.client.UnavailableException;
+import io.lhstore.client.engine.calls.Calls;
+import io.lhstore.client.engine.calls.Timers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,6 +2,10 @@ package io.lhstore.client.engine;
 
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.StoreException;
+import io.lhstore.client.engine.calls.Call;
+import io.lhstore.client.engine.calls.Calls;
+import io.lhstore.client.engine.calls.KnownCluster;
+import io.lhstore.client.engine.calls.Timers;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;

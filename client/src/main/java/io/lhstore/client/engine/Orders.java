@@ -2,7 +2,7 @@ package io.lhstore.client.engine;
 
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.UnavailableException;
-import io.lhstore.protocol.Operation;
+import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Moment;
 import io.lhstore.protocol.wire.Request;

@@ -1,5 +1,9 @@
 package io.lhstore.client.engine;
 
+import io.lhstore.client.engine.calls.BusyNodes;
+import io.lhstore.client.engine.calls.Call;
+import io.lhstore.client.engine.calls.Calls;
+import io.lhstore.client.engine.calls.Timers;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Request;
 import java.util.LinkedHashMap;
@@ -53,7 +57,7 @@ final class Renewals {
                 owner.renewedAt = timers.now();
                 Handle handle = entry.getKey().handle();
                 Request.Builder renewal =
-                        Engine.request(handle.primary(), handle.start()).setRenew(RENEW);
+                        Calls.request(handle.primary(), handle.start()).setRenew(RENEW);
                 if (behind) {
                     calls.post(renewal, true);
                 } else {

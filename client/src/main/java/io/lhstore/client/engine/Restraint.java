@@ -1,5 +1,7 @@
 package io.lhstore.client.engine;
 
+import io.lhstore.client.engine.calls.Timers;
+
 /**
  * Keeps a client's workers from gathering in the queue of one hot row. Once that row limits the rate, the workers must
  * wait somewhere. Left alone, the few transactions that need the row do all the waiting, for seconds. If new

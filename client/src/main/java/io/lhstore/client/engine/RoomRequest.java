@@ -3,6 +3,7 @@ package io.lhstore.client.engine;
 import com.google.protobuf.ByteString;
 import io.lhstore.client.StoreException;
 import io.lhstore.client.UnavailableException;
+import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -81,6 +82,6 @@ final class RoomRequest {
 
     /** Only for a transaction that will never commit. */
     void giveUp(Engine engine) {
-        engine.calls.post(Engine.request(key, start).setRollback(Request.Rollback.getDefaultInstance()), true);
+        engine.calls.post(Calls.request(key, start).setRollback(Request.Rollback.getDefaultInstance()), true);
     }
 }

@@ -2,10 +2,12 @@ package io.lhstore.client.engine;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.StoreException;
+import io.lhstore.client.engine.calls.Call;
+import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Notices;
-import io.lhstore.protocol.Operation;
+import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
@@ -26,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
  * lets go of all and queues there instead. That rules out deadlock, and the oldest always gets through. It renews its
  * turns as it does its locks, so only a dead or hung holder loses one.
  */
-final class Turns {
+public final class Turns {
     /** With more keys than this, the first turn would expire before the last was taken. */
     private static final int MOST_KEYS_UNRENEWED = 16;
 
@@ -50,12 +52,12 @@ final class Turns {
     private long keptUntil;
     private boolean renewing;
 
-    Turns(Engine engine) {
+    public Turns(Engine engine) {
         this.engine = engine;
     }
 
     /** Those that a thin client has taken, perhaps through another node. */
-    static Turns held(Engine engine, long ticket, List<ByteString> keys) {
+    public static Turns held(Engine engine, long ticket, List<ByteString> keys) {
         Turns turns = new Turns(engine);
         turns.ticket = ticket;
         keys.forEach(key -> turns.held.put(key, 0L));
@@ -63,7 +65,7 @@ final class Turns {
     }
 
     /** Returns false if the key has been met before, or there is no room for it: then turns alone won't help. */
-    boolean want(ByteString key, long start) {
+    public boolean want(ByteString key, long start) {
         if (ticket == 0) {
             ticket = start;
         }
@@ -103,7 +105,7 @@ final class Turns {
     }
 
     /** Gives the start timestamp that came with the last turn, or 0. One from an earlier turn would be too old. */
-    CompletableFuture<Long> acquire(int featureLevel, long deadline) {
+    public CompletableFuture<Long> acquire(int featureLevel, long deadline) {
         Runnable waited = engine.restraint.waiting();
         keepUntil(deadline);
         CompletableFuture<Long> all = featureLevel >= Operation.RENEW_TURN.featureLevel() && wanted.size() > 1
@@ -232,12 +234,11 @@ final class Turns {
         }
     }
 
-    void renewAll() {
+    public void renewAll() {
         if (engine.maySend(Operation.RENEW_TURN)) {
             Request.Renew renew = Request.Renew.newBuilder().setTurn(true).build();
             held.keySet()
-                    .forEach(
-                            key -> engine.calls.post(Engine.request(key, ticket).setRenew(renew), true));
+                    .forEach(key -> engine.calls.post(Calls.request(key, ticket).setRenew(renew), true));
         }
     }
 
@@ -253,12 +254,12 @@ final class Turns {
     }
 
     /** A commit ends its turns by itself, and a thin client looks after those that were taken for it. */
-    void used() {
+    public void used() {
         held.clear();
         keptUntil = Long.MIN_VALUE;
     }
 
-    void releaseAll() {
+    public void releaseAll() {
         held.keySet().forEach(this::release);
         used();
     }
@@ -268,6 +269,6 @@ final class Turns {
     }
 
     private Request.Builder request(ByteString key, boolean release) {
-        return Engine.request(key, ticket).setTurn(Request.Turn.newBuilder().setRelease(release));
+        return Calls.request(key, ticket).setTurn(Request.Turn.newBuilder().setRelease(release));
     }
 }

@@ -4,6 +4,9 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.StoreException;
+import io.lhstore.client.engine.calls.Batch;
+import io.lhstore.client.engine.calls.BusyNodes;
+import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.wire.Coordinated;
@@ -50,7 +53,7 @@ public final class Txn {
     /** It met a conflict or outlived its snapshot, so it did not and will not commit. */
     private boolean beaten;
 
-    Txn(Engine engine, @Nullable Attempts attempts, BusyNodes.@Nullable Ticket ticket) {
+    public Txn(Engine engine, @Nullable Attempts attempts, BusyNodes.@Nullable Ticket ticket) {
         this.ticket = ticket;
         this.engine = engine;
         this.attempts = attempts;
@@ -90,12 +93,12 @@ public final class Txn {
         return start(keys, deadline);
     }
 
-    void startAt(long timestamp) {
+    public void startAt(long timestamp) {
         start = CompletableFuture.completedFuture(hold(timestamp));
     }
 
     /** Those that its prewrites show. */
-    Turns turns() {
+    public Turns turns() {
         return turns;
     }
 
@@ -166,10 +169,10 @@ public final class Txn {
         return getEach(engine, keys, timestamp, deadline, judge).thenApply(done -> values);
     }
 
-    static CompletableFuture<Void> getEach(
+    public static CompletableFuture<Void> getEach(
             Engine engine, List<ByteString> keys, long timestamp, long deadline, Batch.Judge judge) {
         IntFunction<Request.Builder> requests =
-                i -> Engine.request(keys.get(i), timestamp).setGet(Request.Get.getDefaultInstance());
+                i -> Calls.request(keys.get(i), timestamp).setGet(Request.Get.getDefaultInstance());
         return new Batch(engine.calls, keys.size(), deadline, requests, judge).run();
     }
 
@@ -180,7 +183,7 @@ public final class Txn {
         return read(
                         List.of(from),
                         deadline,
-                        timestamp -> engine.call(Engine.request(from, timestamp).setScan(scan), deadline))
+                        timestamp -> engine.call(Calls.request(from, timestamp).setScan(scan), deadline))
                 .thenApply(response -> {
                     StoreException failure = readFailure(response);
                     if (failure != null) {
@@ -208,7 +211,7 @@ public final class Txn {
     }
 
     /** Reads at the preview while the oracle confirms it. Nothing is seen of that unless it does become the start. */
-    <T> CompletableFuture<T> readAtStart(
+    public <T> CompletableFuture<T> readAtStart(
             List<ByteString> keys, long deadline, Function<Long, CompletableFuture<T>> atStart) {
         CompletableFuture<Long> confirmed = startToRead(keys, deadline);
         CompletableFuture<Long> guess = preview;
@@ -256,7 +259,7 @@ public final class Txn {
         return Optional.ofNullable(commit).map(sent -> sent.handle().text());
     }
 
-    CompletableFuture<Long> commit(Writes writes, Function<Commit, CompletableFuture<Long>> steps) {
+    public CompletableFuture<Long> commit(Writes writes, Function<Commit, CompletableFuture<Long>> steps) {
         if (closed || committing) {
             throw new IllegalStateException("the transaction has ended");
         }

@@ -30,7 +30,7 @@ public final class Writes {
     }
 
     /** Writes what the key once had, in the form that is stored. */
-    void copy(ByteString key, Optional<ByteString> stored) {
+    public void copy(ByteString key, Optional<ByteString> stored) {
         write(key, stored);
     }
 

@@ -2,9 +2,11 @@ package io.lhstore.client.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.client.admin.survey.Cluster;
+import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.protocol.Groups;
-import io.lhstore.protocol.Layout;
-import io.lhstore.protocol.Lineages;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.Holdup;

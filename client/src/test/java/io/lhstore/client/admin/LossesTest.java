@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.client.RefusedException;
-import io.lhstore.protocol.Generations;
 import io.lhstore.protocol.Groups;
-import io.lhstore.protocol.Layout;
-import io.lhstore.protocol.Lineages;
+import io.lhstore.protocol.table.Generations;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.Member;

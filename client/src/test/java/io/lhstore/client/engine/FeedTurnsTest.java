@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.engine.Script.Sent;
-import io.lhstore.protocol.Operation;
+import io.lhstore.client.engine.observe.Feed;
+import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.Collections;

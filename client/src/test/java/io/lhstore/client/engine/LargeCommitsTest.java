@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.Script.Sent;
+import io.lhstore.client.engine.calls.Options;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Response.Code;
 import java.util.ArrayList;

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.engine.Script.Sent;
+import io.lhstore.client.engine.calls.Call;
+import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.protocol.wire.Response.Code;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -114,7 +116,7 @@ class LinksTest {
     @Test
     void aSilentAddressOfANameIsPassedOverEverLessOften() {
         script.paused.add(2);
-        Call call = new Call(Engine.request(key("a"), 1), 60_000, response -> {}, failure -> {});
+        Call call = new Call(Calls.request(key("a"), 1), 60_000, response -> {}, failure -> {});
         call.addressee = script.engine.peer("2");
         script.engine.calls.start(call);
         script.pass(1500);

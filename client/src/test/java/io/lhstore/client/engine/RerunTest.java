@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.engine.Script.Sent;
+import io.lhstore.client.engine.calls.Options;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;

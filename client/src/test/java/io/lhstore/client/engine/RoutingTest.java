@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.Script.Sent;
+import io.lhstore.client.engine.calls.Calls;
+import io.lhstore.client.engine.calls.Options;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
@@ -18,7 +20,7 @@ class RoutingTest {
     private Script script = new Script();
 
     private CompletableFuture<Response> get(String row) {
-        Request get = Engine.request(key(row), 1)
+        Request get = Calls.request(key(row), 1)
                 .setGet(Request.Get.getDefaultInstance())
                 .build();
         return script.engine.call(null, get, 5000);
@@ -129,7 +131,7 @@ class RoutingTest {
     @Test
     void aPageThatANodeCouldNotReadInTimeShrinks() {
         Request.Builder scan =
-                Engine.request(key("a"), 1).setScan(Request.Scan.newBuilder().setLimit(4096));
+                Calls.request(key("a"), 1).setScan(Request.Scan.newBuilder().setLimit(4096));
         script.engine.call(null, scan.build(), 5000);
         Sent first = script.expectOne("1 scan a");
         script.pass(1000);

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.Key;
+import io.lhstore.client.engine.calls.KnownCluster;
+import io.lhstore.client.engine.calls.Options;
+import io.lhstore.client.engine.calls.Transport;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Member;
@@ -24,8 +27,8 @@ import java.util.concurrent.CompletableFuture;
  * An engine, with the test in the part of three nodes that hold one bucket, led by node 1, and the oracle, led by node
  * 2. Nodes answer pings and table fetches by themselves unless they are paused.
  */
-final class Script implements Transport {
-    record Sent(int node, Request request) {
+public final class Script implements Transport {
+    public record Sent(int node, Request request) {
         /** Such as "1 prewrite a". */
         @Override
         public String toString() {
@@ -42,22 +45,22 @@ final class Script implements Transport {
         }
     }
 
-    final KnownCluster known = new KnownCluster(List.of("2"));
-    final Engine engine;
-    final Set<Integer> paused = new HashSet<>();
+    public final KnownCluster known = new KnownCluster(List.of("2"));
+    public final Engine engine;
+    public final Set<Integer> paused = new HashSet<>();
     final List<String> closed = new ArrayList<>();
     final List<String> passedOver = new ArrayList<>();
     final List<Sent> sentAside = new ArrayList<>();
     /** Where each request for the table went. */
-    final List<Integer> askedForTable = new ArrayList<>();
+    public final List<Integer> askedForTable = new ArrayList<>();
 
-    Table table = firstTable();
+    public Table table = firstTable();
     int buckets = 1;
-    long cluster = 7;
+    public long cluster = 7;
     int supportedLevel;
     long now;
     /** What the bucket's leader asks of new transactions. */
-    int startDelayMillis;
+    public int startDelayMillis;
     /** What has still to reach the bucket's leader. */
     long backlogBytes;
 
@@ -65,21 +68,21 @@ final class Script implements Transport {
     private final List<Sent> unread = new ArrayList<>();
     private long timestamp = 100;
 
-    Script() {
+    public Script() {
         this(Options.DEFAULT);
     }
 
-    Script(Options options) {
+    public Script(Options options) {
         engine = new Engine(known, options, 1, this);
         var unused = engine.timestamp();
         issueTimestamps();
     }
 
-    static ByteString key(String row) {
+    public static ByteString key(String row) {
         return Key.of(row).encoded();
     }
 
-    static Writes writes(String... rows) {
+    public static Writes writes(String... rows) {
         Writes writes = new Writes();
         for (String row : rows) {
             writes.put(key(row), ByteString.copyFromUtf8(row));
@@ -87,7 +90,7 @@ final class Script implements Transport {
         return writes;
     }
 
-    static Throwable failureOf(CompletableFuture<?> future) {
+    public static Throwable failureOf(CompletableFuture<?> future) {
         assertThat(future).isCompletedExceptionally();
         return future.handle((value, failure) -> Engine.cause(failure)).join();
     }
@@ -145,7 +148,7 @@ final class Script implements Transport {
                 .build();
     }
 
-    void pass(long millis) {
+    public void pass(long millis) {
         settle();
         for (long end = now + millis; now < end; settle()) {
             engine.tick(++now);
@@ -153,7 +156,7 @@ final class Script implements Transport {
     }
 
     /** All that was sent since the last look. */
-    List<Sent> sent() {
+    public List<Sent> sent() {
         settle();
         List<Sent> sent = List.copyOf(unread);
         unread.clear();
@@ -161,18 +164,18 @@ final class Script implements Transport {
     }
 
     /** Exactly these were sent since the last look, in any order. They are returned in the order given. */
-    List<Sent> expect(String... lines) {
+    public List<Sent> expect(String... lines) {
         List<Sent> sent = new ArrayList<>(sent());
         assertThat(sent).map(Sent::toString).containsExactlyInAnyOrder(lines);
         sent.sort(Comparator.comparingInt(one -> List.of(lines).indexOf(one.toString())));
         return sent;
     }
 
-    Sent expectOne(String line) {
+    public Sent expectOne(String line) {
         return expect(line).get(0);
     }
 
-    void answer(Sent sent, Response.Code code) {
+    public void answer(Sent sent, Response.Code code) {
         answer(sent, Response.newBuilder().setCode(code));
     }
 
@@ -191,12 +194,12 @@ final class Script implements Transport {
     }
 
     /** Expects exactly these, and answers OK to each. */
-    void accept(String... lines) {
+    public void accept(String... lines) {
         expect(lines).forEach(sent -> answer(sent, Response.Code.OK));
     }
 
     /** Expects a request for one timestamp, and returns the one that it gave. */
-    long issueTimestamps() {
+    public long issueTimestamps() {
         return issue(expectOne("2 timestamps 1"));
     }
 

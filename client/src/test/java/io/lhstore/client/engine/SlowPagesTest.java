@@ -5,6 +5,7 @@ import static io.lhstore.client.engine.Script.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.client.engine.Script.Sent;
+import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.concurrent.CompletableFuture;
@@ -98,7 +99,7 @@ class SlowPagesTest {
 
     private CompletableFuture<Response> askForPage(int timeoutMillis) {
         Request.Builder scan =
-                Engine.request(key("a"), 1).setScan(Request.Scan.newBuilder().setLimit(64));
+                Calls.request(key("a"), 1).setScan(Request.Scan.newBuilder().setLimit(64));
         return script.engine.call(null, scan.build(), timeoutMillis);
     }
 

@@ -2,7 +2,7 @@ package io.lhstore.core.bucket;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
-import io.lhstore.core.replica.RowChunks;
+import io.lhstore.core.replica.chunks.RowChunks;
 import io.lhstore.core.runtime.Messages;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.Command;

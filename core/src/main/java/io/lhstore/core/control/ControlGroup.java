@@ -2,12 +2,13 @@ package io.lhstore.core.control;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.lhstore.core.control.jobs.Archives;
 import io.lhstore.core.replica.Machine;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Service;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Messages;
-import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.Archive;
 import io.lhstore.protocol.wire.Table;
 

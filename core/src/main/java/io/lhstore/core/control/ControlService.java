@@ -1,14 +1,17 @@
 package io.lhstore.core.control;
 
+import io.lhstore.core.control.jobs.Archives;
+import io.lhstore.core.control.jobs.LostDeletions;
+import io.lhstore.core.control.jobs.OldRestore;
 import io.lhstore.core.recovery.RecoveryJob;
 import io.lhstore.core.replica.Service;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Basics;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.protocol.Layout;
-import io.lhstore.protocol.RecoveryPlans;
-import io.lhstore.protocol.TablePages;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.RecoveryPlans;
+import io.lhstore.protocol.table.TablePages;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Archive;
 import io.lhstore.protocol.wire.Enlist;

@@ -1,8 +1,11 @@
 package io.lhstore.core.control;
 
-import io.lhstore.protocol.Generations;
+import io.lhstore.core.control.placement.Move;
+import io.lhstore.core.control.placement.Plan;
+import io.lhstore.core.control.retention.SafePoint;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.wire.GroupFact;
 import io.lhstore.protocol.wire.Placement;
 import java.util.Comparator;

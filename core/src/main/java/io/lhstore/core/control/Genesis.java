@@ -1,10 +1,17 @@
 package io.lhstore.core.control;
 
+import io.lhstore.core.control.members.NodeLoad;
+import io.lhstore.core.control.members.Roster;
+import io.lhstore.core.control.placement.Placer;
+import io.lhstore.core.control.placement.Plan;
+import io.lhstore.core.control.placement.Ring;
+import io.lhstore.core.control.placement.Splitter;
+import io.lhstore.core.control.placement.SystemGroups;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Groups;
-import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.ReservedRows;
+import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Parameters;

@@ -1,10 +1,15 @@
 package io.lhstore.core.control;
 
+import io.lhstore.core.control.members.NodeLoad;
+import io.lhstore.core.control.members.Roster;
+import io.lhstore.core.control.placement.Plan;
+import io.lhstore.core.control.placement.Splitter;
+import io.lhstore.core.control.retention.SafePoint;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Groups;
-import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.Holdup;
 import io.lhstore.protocol.wire.Holdup.Work;
 import io.lhstore.protocol.wire.Placement;

@@ -1,9 +1,11 @@
 package io.lhstore.core.control;
 
+import io.lhstore.core.control.jobs.Archives;
+import io.lhstore.core.control.jobs.DeletionEnds;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
-import io.lhstore.protocol.Layout;
-import io.lhstore.protocol.SweepPlans;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Archive;
 import io.lhstore.protocol.wire.ClusterJob;

@@ -2,10 +2,11 @@ package io.lhstore.core.control;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.lhstore.protocol.Generations;
+import io.lhstore.core.control.jobs.Archives;
 import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.Layout;
-import io.lhstore.protocol.SweepPlans;
+import io.lhstore.protocol.table.Generations;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.Moment;

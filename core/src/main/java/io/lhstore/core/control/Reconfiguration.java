@@ -1,5 +1,6 @@
 package io.lhstore.core.control;
 
+import io.lhstore.core.control.retention.Countdown;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Parameters;
 

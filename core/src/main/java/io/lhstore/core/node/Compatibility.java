@@ -1,7 +1,7 @@
 package io.lhstore.core.node;
 
 import io.lhstore.core.runtime.PeerContext;
-import io.lhstore.protocol.FeatureLevel;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.PeerMessage;

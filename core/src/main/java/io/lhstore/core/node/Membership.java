@@ -8,7 +8,7 @@ import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
-import io.lhstore.protocol.Lineages;
+import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketState;
 import io.lhstore.protocol.wire.Configuration;

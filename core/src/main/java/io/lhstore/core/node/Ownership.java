@@ -3,7 +3,7 @@ package io.lhstore.core.node;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
-import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.LogRecord;
 import io.lhstore.protocol.wire.Member;

@@ -2,7 +2,7 @@ package io.lhstore.core.node;
 
 import io.lhstore.core.io.Network;
 import io.lhstore.core.runtime.Context;
-import io.lhstore.protocol.Lineages;
+import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Generation;
 import io.lhstore.protocol.wire.Lineage;

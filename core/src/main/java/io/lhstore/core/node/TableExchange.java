@@ -2,8 +2,8 @@ package io.lhstore.core.node;
 
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.protocol.Layout;
-import io.lhstore.protocol.TablePages;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.TablePages;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Table;
 import org.jspecify.annotations.Nullable;

@@ -2,8 +2,8 @@ package io.lhstore.core.observe;
 
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
-import io.lhstore.protocol.Layout;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.Member;
 
 /** Divides the memory for notifications among buckets. Followers hold as much as leaders do, so the replica with the most buckets decides. */

@@ -1,6 +1,6 @@
 package io.lhstore.core.recovery;
 
-import io.lhstore.protocol.StrandedList;
+import io.lhstore.protocol.table.StrandedList;
 import io.lhstore.protocol.wire.StrandedTransaction;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -7,7 +7,7 @@ import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.core.txn.BucketService;
 import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.StrandedList;
+import io.lhstore.protocol.table.StrandedList;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Request;

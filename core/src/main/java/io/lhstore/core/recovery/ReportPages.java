@@ -3,7 +3,7 @@ package io.lhstore.core.recovery;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.protocol.StrandedList;
+import io.lhstore.protocol.table.StrandedList;
 import io.lhstore.protocol.wire.RecoveryReport;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;

@@ -1,6 +1,6 @@
 package io.lhstore.core.replica;
 
-import io.lhstore.protocol.SweepPlans;
+import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.protocol.wire.ObserverSet;

@@ -2,14 +2,14 @@ package io.lhstore.core.replica;
 
 import com.google.protobuf.MessageLite;
 import io.lhstore.core.runtime.Basics;
-import io.lhstore.protocol.Deletions;
-import io.lhstore.protocol.Generations;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.RecoveryPlans;
 import io.lhstore.protocol.Timestamps;
-import io.lhstore.protocol.TornTables;
+import io.lhstore.protocol.table.Deletions;
+import io.lhstore.protocol.table.Generations;
+import io.lhstore.protocol.table.RecoveryPlans;
+import io.lhstore.protocol.table.TornTables;
 import io.lhstore.protocol.wire.BucketState;
 import io.lhstore.protocol.wire.Ceiling;
 import io.lhstore.protocol.wire.LostGroup;

@@ -1,7 +1,7 @@
 package io.lhstore.core.replica;
 
 import io.lhstore.core.runtime.Context;
-import io.lhstore.protocol.Restorations;
+import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.raft.Tuning;

@@ -4,7 +4,7 @@ import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.protocol.Operation;
+import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response.Code;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;

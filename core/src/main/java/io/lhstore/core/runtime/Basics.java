@@ -4,8 +4,8 @@ import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Counters;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
-import io.lhstore.protocol.Layout;
-import io.lhstore.protocol.Lineages;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.wire.Lineage;
 import java.util.random.RandomGenerator;
 

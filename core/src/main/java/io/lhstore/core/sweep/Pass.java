@@ -13,7 +13,7 @@ import io.lhstore.core.txn.BucketServices;
 import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.SweepStep;
+import io.lhstore.protocol.request.SweepStep;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepReport;

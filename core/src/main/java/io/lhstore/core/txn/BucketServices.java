@@ -7,6 +7,7 @@ import io.lhstore.core.replica.Service;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.txn.view.KeyBounds;
 import java.util.function.LongPredicate;
 
 /** Opens the services of the buckets that a node leads, and holds what they share. */

@@ -3,8 +3,8 @@ package io.lhstore.core.bucket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.lhstore.protocol.Generations;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.PendingState;

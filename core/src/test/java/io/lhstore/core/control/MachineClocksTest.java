@@ -3,7 +3,7 @@ package io.lhstore.core.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.settings.Settings;
-import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Report;
 import io.lhstore.protocol.wire.Table;

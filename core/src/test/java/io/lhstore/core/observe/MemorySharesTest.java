@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
-import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Table;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.lhstore.server.net;
 
-import io.lhstore.protocol.Operation;
+import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import java.security.cert.X509Certificate;

@@ -1,8 +1,8 @@
 package io.lhstore.simulator.control;
 
-import io.lhstore.protocol.Excused;
 import io.lhstore.protocol.Groups;
-import io.lhstore.protocol.Layout;
+import io.lhstore.protocol.table.Excused;
+import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.Table;

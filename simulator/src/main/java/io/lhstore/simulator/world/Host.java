@@ -1,6 +1,6 @@
 package io.lhstore.simulator.world;
 
-import io.lhstore.client.engine.EngineCoordinator;
+import io.lhstore.client.engine.coordinator.EngineCoordinator;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Environment;
 import io.lhstore.core.io.Network;

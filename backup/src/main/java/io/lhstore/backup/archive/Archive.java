@@ -1,0 +1,47 @@
+package io.lhstore.backup.archive;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.Set;
+
+/** The flat set of files at a backup's URL. What the user must mend is an {@link IllegalArgumentException}. */
+public interface Archive {
+    /** Of a chain of backups. A restore has a file of each link open at once, for each of its parts. */
+    int MOST_LINKS = 100;
+
+    /** The URL is taken literally, without percent escapes, as a shell user writes it. */
+    static Archive at(String url) {
+        if (url.startsWith("file:///")) {
+            return new FolderArchive(Path.of(url.substring("file://".length())));
+        } else if (url.matches("s3://[\\w.-]+(/.*)?")) {
+            return new S3Archive(url, S3Connection.ofProcess());
+        }
+        throw new IllegalArgumentException("a backup's URL is s3://BUCKET/PATH or file:///PATH");
+    }
+
+    /** One spelling for each place, which must exist. It leads through no symbolic link, since those may change. */
+    String url() throws IOException;
+
+    /** Makes the place, if it is missing. */
+    default void create() throws IOException {}
+
+    Set<String> list() throws IOException;
+
+    InputStream read(String name) throws IOException;
+
+    /** The file appears whole and durable, or not at all. */
+    void write(String name, Durable.Content content) throws IOException;
+
+    /** As {@link #write}, unless the file exists. Of several who try at once, at most one gets true. */
+    boolean claim(String name, byte[] content) throws IOException;
+
+    /** Removes what writers left that died, and makes the place itself durable. */
+    default void finish() throws IOException {}
+
+    default byte[] readAll(String name) throws IOException {
+        try (InputStream in = read(name)) {
+            return in.readAllBytes();
+        }
+    }
+}

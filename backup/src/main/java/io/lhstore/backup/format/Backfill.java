@@ -1,0 +1,60 @@
+package io.lhstore.backup.format;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.SweepPlans;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.Errand;
+import io.lhstore.protocol.wire.SweepPlan;
+import io.lhstore.protocol.wire.SweepTask;
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * What a running backfill owes a snapshot. A restore brings no jobs, so the backup has those keys as notifications.
+ *
+ * @param rowPrefix in hexadecimal, as is the other prefix
+ * @param position it had done all below this before the snapshot
+ */
+public record Backfill(String observer, String rowPrefix, String columnPrefix, long writtenBefore, long position) {
+    private static final int FEATURE_LEVEL = 4;
+
+    /** The jobs are as they were before the snapshot if {@code fresh}, and otherwise as at any later time. */
+    public static List<Backfill> of(List<ClusterJob> jobs, int featureLevel, long snapshot, boolean fresh) {
+        List<Backfill> running = jobs.stream()
+                .filter(job ->
+                        SweepPlans.isRunning(job) || (!fresh && SweepPlans.wasUnderWay(job.getSweep(), snapshot)))
+                .map(ClusterJob::getSweep)
+                .filter(plan -> plan.getTask().getAction() == SweepTask.Action.BACKFILL
+                        && !plan.getTask().getDryRun()
+                        && plan.getStage() != SweepPlan.Stage.STOPPING
+                        && (fresh || (plan.getTimestamp() != 0 && plan.getTimestamp() < snapshot)))
+                .map(plan -> new Backfill(
+                        plan.getTask().getName(),
+                        HexFormat.of().formatHex(plan.getTask().getRowPrefix().toByteArray()),
+                        HexFormat.of()
+                                .formatHex(plan.getTask().getColumnPrefix().toByteArray()),
+                        plan.getWrittenBefore() == 0 ? snapshot : SweepPlans.bound(plan),
+                        fresh ? plan.getPosition() : 0))
+                .toList();
+        if (!running.isEmpty() && featureLevel < FEATURE_LEVEL) {
+            throw new IllegalArgumentException("nothing was backed up, since older nodes would leave out the rest of"
+                    + " the running backfill: wait for its end, or finish upgrading the nodes");
+        }
+        return running;
+    }
+
+    public boolean reaches(Range part) {
+        return Long.compareUnsigned(position, part.last()) <= 0;
+    }
+
+    public Errand.Save.Backfill order(Range part) {
+        return Errand.Save.Backfill.newBuilder()
+                .setObserver(observer)
+                .setRowPrefix(ByteString.fromHex(rowPrefix))
+                .setColumnPrefix(ByteString.fromHex(columnPrefix))
+                .setWrittenBefore(writtenBefore)
+                .setFirst(part.contains(position) ? position : part.first())
+                .build();
+    }
+}

@@ -1,0 +1,111 @@
+package io.lhstore.backup.format;
+
+import io.lhstore.backup.archive.Archive;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.Errand;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * A backup with all that it follows. A full backup is a chain of one link.
+ *
+ * @param links the newest first, and the full backup last
+ */
+public record Chain(List<Link> links) {
+    public record Link(String url, Contents contents) {}
+
+    /** Refuses a chain unless each link is the very backup that the next was made from. It reads no keys. */
+    public static Chain read(Archive archive, Tally tally) throws IOException {
+        tally.use(archive.url());
+        Contents newest = Contents.read(archive);
+        Link link = new Link(archive.url(), newest);
+        List<Link> links = new ArrayList<>(List.of(link));
+        for (Parent parent; (parent = link.contents.parent()) != null; links.add(link)) {
+            if (links.size() == Archive.MOST_LINKS) {
+                throw broken(link, "more than " + Archive.MOST_LINKS + " backups");
+            }
+            link = follow(link, parent, tally);
+        }
+        return new Chain(List.copyOf(links));
+    }
+
+    private static Link follow(Link child, Parent parent, Tally tally) throws IOException {
+        String url = parent.url(child.url);
+        Link link;
+        try {
+            Archive archive = Archive.at(url);
+            tally.use(url);
+            link = new Link(archive.url(), Contents.read(archive));
+        } catch (NoSuchFileException e) {
+            throw broken(child, url + ", which is missing");
+        } catch (IllegalArgumentException e) {
+            throw broken(child, url + ", but " + e.getMessage());
+        }
+        if (!parent.is(link.contents) || link.contents.cluster() != child.contents.cluster()) {
+            throw broken(child, url + ", which holds another backup now");
+        } else if (!link.contents.gaps().isEmpty()) {
+            throw broken(child, url + ", which is partial");
+        }
+        return link;
+    }
+
+    private static IllegalArgumentException broken(Link child, String parent) {
+        return new IllegalArgumentException("the chain of backups is broken: " + child.url + " follows " + parent);
+    }
+
+    public Contents newest() {
+        return links.getFirst().contents;
+    }
+
+    /** Throws unless that cluster's changes since the newest link would make this chain one link longer. */
+    public void requireToFollow(long cluster, long generation) {
+        Contents last = newest();
+        String flaw = null;
+        if (last.backup() == 0) {
+            flaw = "has backup format " + last.format();
+        } else if (last.cluster() != cluster) {
+            flaw = "is a backup of another cluster";
+        } else if (last.generation() != generation) {
+            // A recovery takes writes back, and no record says which.
+            flaw = "is from before a recovery of the cluster";
+        } else if (!last.gaps().isEmpty()) {
+            flaw = "is partial";
+        } else if (links.size() == Archive.MOST_LINKS) {
+            flaw = "ends a chain of " + Archive.MOST_LINKS + " backups";
+        }
+        if (flaw != null) {
+            throw cannotFollow(flaw);
+        }
+    }
+
+    public IllegalArgumentException cannotFollow(String flaw) {
+        return new IllegalArgumentException(
+                "no backup can follow " + links.getFirst().url + ", which " + flaw + ": take a full backup");
+    }
+
+    /**
+     * A restore loads the range of each of this link's files by itself. A file of a link with fewer parts is then read
+     * more than once, so it is the link with the most keys.
+     */
+    public Link largest() {
+        return Collections.max(links, Comparator.comparingLong(link -> link.contents.keys()));
+    }
+
+    /** The files of each link that have keys for those ranges, which lie within that part of the {@link #largest}. */
+    public List<Errand.Read.Link> filesFor(Contents.Part part, List<Range> ranges) {
+        Link largest = largest();
+        return links.stream()
+                .map(link -> Errand.Read.Link.newBuilder()
+                        .setUrl(link.url)
+                        .addAllFiles((link.url.equals(largest.url) ? List.of(part) : link.contents.partsIn(ranges))
+                                .stream()
+                                        .map(file -> link.contents.reading(file).build())
+                                        .toList())
+                        .build())
+                .toList();
+    }
+}

@@ -1,0 +1,110 @@
+package io.lhstore.backup.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lhstore.core.testing.KnownIssue;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.profiles.internal.ProfileFileReader;
+
+@Timeout(60)
+class S3FaultsTest {
+    @TempDir
+    Path folder;
+
+    @AutoClose
+    final FakeS3 server = new FakeS3();
+
+    S3FaultsTest() throws IOException {}
+
+    @Test
+    void aListingThatBreaksOffIsAskedForAgain() throws IOException {
+        Archive archive = archive();
+        archive.write("file", out -> out.write(1));
+        server.breakAListing.set(true);
+
+        assertThat(archive.list()).containsExactly("file");
+        assertThat(server.breakAListing).isFalse();
+    }
+
+    @Test
+    void soIsOneThatBreaksOffAfterItsHeaders() throws IOException {
+        server.brokenListing = "";
+        server.breakAListing.set(true);
+
+        assertThat(archive().list()).isEmpty();
+        assertThat(server.breakAListing).isFalse();
+    }
+
+    @Test
+    void aFileOfKeysMayBeEmptyForAMoment() throws Exception {
+        Archive archive = archive();
+        Files.writeString(folder.resolve("keys"), "");
+        FutureTask<Set<String>> listing = new FutureTask<>(archive::list);
+        Thread caller = Thread.ofPlatform().start(listing);
+        while (caller.isAlive() && caller.getState() != Thread.State.TIMED_WAITING) {
+            Thread.onSpinWait();
+        }
+
+        writeKeys("keys");
+
+        assertThat(listing.get()).isEmpty();
+    }
+
+    @Test
+    void aFileOfKeysMayBeReplacedByAnOlderOne() throws IOException {
+        Archive archive = archive();
+        assertThat(archive.list()).isEmpty();
+        server.key = "renewed";
+        assertThatThrownBy(archive::list).isInstanceOf(PlaceRefusedException.class);
+
+        Path older = Files.setLastModifiedTime(writeKeys("older"), FileTime.fromMillis(0));
+        Files.move(older, folder.resolve("keys"), StandardCopyOption.REPLACE_EXISTING);
+
+        assertThat(archive.list()).isEmpty();
+    }
+
+    @Test
+    void theReaderOfKeyFilesLogsNothingSinceItWouldQuoteTheirLines() {
+        assertThat(LoggerFactory.getLogger(ProfileFileReader.class).isWarnEnabled())
+                .isFalse();
+    }
+
+    @Test
+    @KnownIssue("the second claim")
+    void aNameIsClaimedOnceOnAServerThatIgnoresConditions() throws IOException {
+        server.heedsConditions = false;
+        assertThat(archive().claim("plan", new byte[] {1})).isTrue();
+
+        assertThat(archive().claim("plan", new byte[] {2}))
+                .as("the second claim")
+                .isFalse();
+    }
+
+    private Path writeKeys(String name) throws IOException {
+        return Files.writeString(
+                folder.resolve(name), "[default]\naws_access_key_id=" + server.key + "\naws_secret_access_key=s\n");
+    }
+
+    private Archive archive() throws IOException {
+        return new S3Archive(
+                "s3://b/monday",
+                new S3Connection(Map.of(
+                        "AWS_ENDPOINT_URL",
+                        server.endpoint(),
+                        "AWS_SHARED_CREDENTIALS_FILE",
+                        writeKeys("keys").toString())));
+    }
+}

@@ -1,0 +1,168 @@
+package io.lhstore.cli.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lhstore.cli.shared.AdminCommand;
+import io.lhstore.cli.shared.Exit;
+import io.lhstore.cli.shared.FileOptions;
+import io.lhstore.cli.shared.Table;
+import io.lhstore.cli.text.BadInputException;
+import io.lhstore.client.admin.Admin;
+import io.lhstore.client.admin.Location;
+import io.lhstore.client.admin.Lock;
+import io.lhstore.client.admin.Verification;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The operators' commands that are one call of {@link Admin} each. */
+public final class AdminCommands {
+    private AdminCommands() {}
+
+    @Command(
+            name = "init",
+            description = "Create a cluster, once, from the empty nodes that --cluster names.",
+            footer = "  lhstore init --cluster db1:7400,db2:7400,db3:7400 --tls certs/admin")
+    public static final class Init extends AdminCommand {
+        @Mixin
+        final FileOptions file = new FileOptions();
+
+        @Override
+        public int run(Admin admin) {
+            admin.init(file.replicas, file.buckets, file.bucketBytes, file.retention);
+            System.out.println("the cluster is created, and serving");
+            return Exit.DONE;
+        }
+    }
+
+    @Command(
+            name = "locate",
+            description = "Show a row's bucket and replicas.",
+            footer = "  lhstore locate example.org/")
+    public static final class Locate extends AdminCommand {
+        @Parameters(paramLabel = "ROW", description = "The row, which need not exist.")
+        String row = "";
+
+        @Override
+        public int run(Admin admin) {
+            Location location = admin.locate(row.getBytes(UTF_8));
+            System.out.printf(
+                    "bucket %d, level %d, hash %016x%n", location.bucket(), location.level(), location.hash());
+            Table table = new Table("NODE", "ADDRESS", "ROLE");
+            location.replicas()
+                    .forEach(replica -> table.add(
+                            replica.id(),
+                            replica.address(),
+                            replica.id() == location.leader() ? "leader" : "follower"));
+            table.print();
+            return Exit.DONE;
+        }
+    }
+
+    @Command(
+            name = "locks",
+            description = "Show the current locks, oldest first.",
+            footer = "  lhstore locks --limit 10")
+    public static final class Locks extends AdminCommand {
+        @Option(names = "--limit", paramLabel = "N", description = "Default: 100.")
+        int limit = 100;
+
+        @Override
+        public int run(Admin admin) {
+            if (limit < 1) {
+                throw new BadInputException("--limit must be at least 1");
+            }
+            List<Lock> locks = admin.locks(limit);
+            if (locks.isEmpty()) {
+                System.out.println("no locks");
+                return Exit.DONE;
+            }
+            Table table = new Table("AGE", "START", "BUCKET", "NODE", "ROW", "COLUMN", "PRIMARY ROW");
+            locks.forEach(lock -> table.add(
+                    lock.ageMillis() + " ms",
+                    lock.start(),
+                    lock.bucket(),
+                    lock.node(),
+                    lock.key().row(),
+                    lock.key().column(),
+                    lock.primary().row()));
+            table.print();
+            return Exit.DONE;
+        }
+    }
+
+    @Command(
+            name = "verify",
+            description = "Compare all replicas, and check that each key is in its bucket.",
+            footer = "  lhstore verify")
+    public static final class Verify extends AdminCommand {
+        @Override
+        public int run(Admin admin) {
+            Verification result = admin.verify();
+            result.problems().forEach(System.out::println);
+            System.out.printf(
+                    "%,d keys in %,d buckets, %,d problems%n",
+                    result.keys(), result.buckets(), result.problems().size());
+            return result.problems().isEmpty() ? Exit.DONE : Exit.CHECK_FAILED;
+        }
+    }
+
+    abstract static class OnNode extends AdminCommand {
+        @Parameters(paramLabel = "ID", description = "The node's id, as status shows it.")
+        int id;
+    }
+
+    @Command(name = "drain", description = "Move everything off a live node.", footer = "  lhstore node drain 4")
+    public static final class Drain extends OnNode {
+        @Override
+        public int run(Admin admin) {
+            admin.drain(id);
+            System.out.println("node " + id + " is draining: once status shows it empty, stop it and remove it");
+            return Exit.DONE;
+        }
+    }
+
+    @Command(name = "undrain", description = "Cancel a drain.", footer = "  lhstore node undrain 4")
+    public static final class Undrain extends OnNode {
+        @Override
+        public int run(Admin admin) {
+            admin.undrain(id);
+            System.out.println("node " + id + " takes replicas again");
+            return Exit.DONE;
+        }
+    }
+
+    @Command(
+            name = "remove",
+            description = "Give up a dead or drained node. Its replicas are rebuilt elsewhere.",
+            footer = "  lhstore node remove 4")
+    public static final class Remove extends OnNode {
+        @Override
+        public int run(Admin admin) {
+            String state = admin.remove(id)
+                    ? "is removed"
+                    : "will be removed once its replicas are rebuilt: keep its disk until status no longer lists it";
+            System.out.println("node " + id + " " + state);
+            return Exit.DONE;
+        }
+    }
+
+    @Command(
+            name = "trust",
+            description = {
+                "Declare a restarted node's disk current, so that its buckets stop waiting for a node that is down.",
+                "",
+                "If the disk is in fact an old copy, acknowledged commits can be lost."
+            },
+            footer = "  lhstore node trust 2")
+    public static final class Trust extends OnNode {
+        @Override
+        public int run(Admin admin) {
+            admin.trust(id);
+            System.out.println("the disk of node " + id + " is trusted");
+            return Exit.DONE;
+        }
+    }
+}

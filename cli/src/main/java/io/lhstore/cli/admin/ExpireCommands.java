@@ -1,0 +1,92 @@
+package io.lhstore.cli.admin;
+
+import io.lhstore.bench.ClusterOptions;
+import io.lhstore.cli.shared.AdminCommand;
+import io.lhstore.cli.shared.Exit;
+import io.lhstore.cli.shared.SweepOptions;
+import io.lhstore.cli.text.Escapes;
+import io.lhstore.client.admin.Admin;
+import io.lhstore.client.admin.Sweep;
+import io.lhstore.client.admin.Sweeps;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code lhstore expire}. */
+@Command(
+        name = "expire",
+        description = "Keep rules that delete the keys which were last written long ago.",
+        subcommands = {ExpireCommands.Set.class, ExpireCommands.Show.class, ExpireCommands.Drop.class},
+        footer = {
+            "  lhstore expire set old-pages --column-prefix content --after 90d --dry-run",
+            "  lhstore expire set old-pages --column-prefix content --after 90d",
+            "  lhstore expire drop old-pages"
+        })
+public final class ExpireCommands {
+    @Command(
+            name = "set",
+            description = "Add a rule, or replace the one of that name.",
+            footer = "  lhstore expire set old-pages --column-prefix content --after 90d")
+    static final class Set extends AdminCommand {
+        @Parameters(paramLabel = "NAME", description = "The rule's name.")
+        String name = "";
+
+        @Option(
+                names = "--after",
+                required = true,
+                paramLabel = "TIME",
+                converter = ClusterOptions.DurationsWithUnit.class,
+                description = "How long after its last write a key is deleted, such as 90d.")
+        Duration after = Duration.ZERO;
+
+        @Mixin
+        final SweepOptions keys = new SweepOptions();
+
+        @Override
+        public int run(Admin admin) {
+            Sweep.Task rule = Sweep.Task.expire(name, after);
+            if (keys.dryRun) {
+                return keys.run(admin, rule, "expire", "expired");
+            }
+            admin.sweeps().start(keys.narrow(rule));
+            return Exit.DONE;
+        }
+    }
+
+    @Command(
+            name = "list",
+            description = "Print the rules, with tabs between name, time, column prefix and row prefix.",
+            footer = "  lhstore expire list")
+    static final class Show extends AdminCommand {
+        @Override
+        public int run(Admin admin) {
+            for (Sweeps.Rule rule : admin.sweeps().expiryRules()) {
+                System.out.println(String.join(
+                        "\t",
+                        rule.name(),
+                        Sweep.format(rule.after()),
+                        Escapes.escape(rule.columnPrefix()),
+                        Escapes.escape(rule.rowPrefix())));
+            }
+            return Exit.DONE;
+        }
+    }
+
+    @Command(
+            name = "drop",
+            description = "Remove a rule, and wait until it can delete nothing more.",
+            footer = "  lhstore expire drop old-pages")
+    static final class Drop extends AdminCommand {
+        @Parameters(paramLabel = "NAME", description = "The rule's name.")
+        String name = "";
+
+        @Override
+        public int run(Admin admin) {
+            return admin.sweeps().dropExpiryRule(name)
+                    ? Exit.DONE
+                    : new Exit(Exit.NOT_FOUND, "there is no expiry rule named " + name).report();
+        }
+    }
+}

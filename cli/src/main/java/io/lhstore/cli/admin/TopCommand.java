@@ -1,0 +1,90 @@
+package io.lhstore.cli.admin;
+
+import io.lhstore.cli.shared.AdminCommand;
+import io.lhstore.cli.shared.Exit;
+import io.lhstore.cli.shared.Table;
+import io.lhstore.cli.text.BadInputException;
+import io.lhstore.client.admin.Admin;
+import io.lhstore.client.admin.Top;
+import io.lhstore.protocol.Timestamps;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code lhstore top}. */
+@Command(
+        name = "top",
+        description = {
+            "Show the hottest rows, the busiest nodes, the largest buckets and the oldest snapshots.",
+            "",
+            "Rates are for one second, estimated from a sample of the last 10 to 20 s."
+        },
+        footer = {"  lhstore top", "  watch lhstore top --limit 3"})
+public final class TopCommand extends AdminCommand {
+    @Option(names = "--limit", paramLabel = "N", description = "Lines in each list, up to 100. Default: 5.")
+    int limit = 5;
+
+    @Override
+    public int run(Admin admin) {
+        if (limit < 1 || limit > 100) {
+            throw new BadInputException("--limit must be from 1 to 100");
+        }
+        Top top = admin.top(limit);
+        printRows("rows with the most conflicts", "CONFLICTS/S", top.conflicts());
+        printRows("rows written most", "WRITES/S", top.writes());
+        printRows("rows read most", "READS/S", top.reads());
+        print(
+                "busiest nodes",
+                new Table("NODE", "ADDRESS", "BUSY", "READS/S", "WRITES/S", "CONFLICTS/S"),
+                top.nodes(),
+                node -> List.of(
+                        node.id(),
+                        node.address(),
+                        Math.round(100 * node.busy()) + "%",
+                        rate(node.reads()),
+                        rate(node.writes()),
+                        rate(node.conflicts())));
+        print(
+                "largest buckets",
+                new Table("BUCKET", "DATA", "NODE"),
+                top.buckets(),
+                bucket -> List.of(bucket.number(), Table.size(bucket.bytes()), bucket.node()));
+        print(
+                "oldest open snapshots",
+                new Table("TIMESTAMP", "TAKEN", "HOLDER"),
+                top.snapshots(),
+                open -> List.of(
+                        open.timestamp(),
+                        Instant.ofEpochMilli(Timestamps.millis(open.timestamp()))
+                                .truncatedTo(ChronoUnit.SECONDS),
+                        open.holder()));
+        return Exit.DONE;
+    }
+
+    private void printRows(String title, String unit, List<Top.Row> rows) {
+        print(
+                title,
+                new Table(unit, "NODE", "ROW"),
+                rows,
+                row -> List.of(rate(row.perSecond()), row.node(), row.key().row()));
+    }
+
+    private <T> void print(String title, Table table, List<T> items, Function<T, List<Object>> cells) {
+        System.out.println(title + (items.isEmpty() ? ": none" : ""));
+        if (!items.isEmpty()) {
+            items.stream()
+                    .limit(limit)
+                    .forEach(item -> table.add(cells.apply(item).toArray()));
+            table.print();
+        }
+        System.out.println();
+    }
+
+    private static String rate(double perSecond) {
+        return String.format(Locale.ROOT, perSecond < 10 ? "%.1f" : "%,.0f", perSecond);
+    }
+}

@@ -1,0 +1,115 @@
+package io.lhstore.cli.data;
+
+import io.lhstore.backup.archive.Durable;
+import io.lhstore.bench.ClusterOptions;
+import io.lhstore.cli.bulk.JsonLines;
+import io.lhstore.cli.bulk.Progress;
+import io.lhstore.cli.shared.Exit;
+import io.lhstore.cli.shared.ScanOptions;
+import io.lhstore.cli.shared.SnapshotOptions;
+import io.lhstore.cli.shared.Stdout;
+import io.lhstore.cli.text.BadInputException;
+import io.lhstore.client.Scan;
+import io.lhstore.client.Snapshot;
+import io.lhstore.client.Store;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code export} and {@code import}. They report on standard error, apart from the data. */
+public final class BulkCommands {
+    private static final Path STANDARD_STREAM = Path.of("-");
+
+    private BulkCommands() {}
+
+    static InputStream open(Path file) throws IOException {
+        if (Files.isDirectory(file)) {
+            throw new BadInputException(file + " is a folder, not a file");
+        }
+        return file.equals(STANDARD_STREAM) ? System.in : Files.newInputStream(file);
+    }
+
+    /** Whether it leads through /proc, as /dev/stdout and /dev/fd/3 do. */
+    private static boolean isOpenDescriptor(Path file) throws IOException {
+        if (!Files.isSymbolicLink(file)) {
+            return false;
+        }
+        Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent()).toRealPath();
+        return folder.startsWith("/proc") || isOpenDescriptor(folder.resolve(Files.readSymbolicLink(file)));
+    }
+
+    @Command(
+            name = "export",
+            description = "Write the keys at one snapshot as JSON Lines.",
+            footer = {"  lhstore export pages.jsonl", "  lhstore export - | gzip > pages.jsonl.gz"})
+    public static final class Export implements Callable<Integer> {
+        @Parameters(paramLabel = "FILE", description = "Replaced only once the export is whole; - for standard output.")
+        Path file = STANDARD_STREAM;
+
+        @Mixin
+        final SnapshotOptions source = new SnapshotOptions();
+
+        @Mixin
+        final ScanOptions which = new ScanOptions();
+
+        @Override
+        public Integer call() throws IOException {
+            Scan scan = which.scan();
+            try (Store store = source.connect();
+                    Snapshot snapshot = source.open(store)) {
+                Progress progress = new Progress(System.err, "exported");
+                if (file.equals(STANDARD_STREAM)) {
+                    JsonLines.export(snapshot, scan, new Stdout(), progress);
+                } else if (Files.notExists(file) || (Files.isRegularFile(file) && !isOpenDescriptor(file))) {
+                    Durable.write(
+                            Files.exists(file) ? file.toRealPath() : file,
+                            out -> JsonLines.export(snapshot, scan, out, progress));
+                } else {
+                    // A pipe, a device or a file that the shell has opened must be written to, not replaced.
+                    try (OutputStream out = Files.newOutputStream(file, StandardOpenOption.APPEND)) {
+                        JsonLines.export(snapshot, scan, out, progress);
+                    }
+                }
+                System.err.println(progress + ", as of timestamp " + snapshot.timestamp());
+                which.reportGaps();
+                return Exit.DONE;
+            }
+        }
+    }
+
+    @Command(
+            name = "import",
+            description = {
+                "Write the keys of a JSON Lines file, in many transactions.",
+                "",
+                "Each line is {\"row\":\"...\",\"column\":\"...\",\"value\":\"...\"}, and the column is optional. For"
+                        + " other bytes than text use rowBase64, columnBase64 or valueBase64."
+            },
+            footer = {"  lhstore import pages.jsonl", "  zcat pages.jsonl.gz | lhstore import -"})
+    public static final class Import implements Callable<Integer> {
+        @Parameters(paramLabel = "FILE", description = "The file, or - for standard input.")
+        Path file = STANDARD_STREAM;
+
+        @Mixin
+        final ClusterOptions cluster = new ClusterOptions();
+
+        @Override
+        public Integer call() throws IOException {
+            try (InputStream in = open(file);
+                    Store store = cluster.connect()) {
+                Progress progress = new Progress(System.err, "imported");
+                JsonLines.load(in, store, progress);
+                System.err.println(progress);
+                return Exit.DONE;
+            }
+        }
+    }
+}

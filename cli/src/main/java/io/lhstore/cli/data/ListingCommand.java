@@ -1,0 +1,108 @@
+package io.lhstore.cli.data;
+
+import io.lhstore.cli.shared.Exit;
+import io.lhstore.cli.shared.ScanOptions;
+import io.lhstore.cli.shared.SnapshotOptions;
+import io.lhstore.cli.shared.Stdout;
+import io.lhstore.cli.text.JsonLinesWriter;
+import io.lhstore.client.Entry;
+import io.lhstore.client.Snapshot;
+import io.lhstore.client.Store;
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Prints many keys of one snapshot, one a line. */
+public abstract class ListingCommand implements Callable<Integer> {
+    @Mixin
+    final SnapshotOptions source = new SnapshotOptions();
+
+    @Option(names = "--limit", paramLabel = "N", description = "Stop after N keys.")
+    long limit = Long.MAX_VALUE;
+
+    @Option(names = "--json", description = "Print JSON Lines, as export does.")
+    boolean json;
+
+    abstract Stream<Entry> entries(Snapshot snapshot);
+
+    abstract void print(Entry entry, Stdout out) throws IOException;
+
+    @Override
+    public Integer call() throws IOException {
+        if (limit < 0) {
+            return new Exit(Exit.BAD_INPUT, "--limit must not be negative").report();
+        }
+        try (Store store = source.connect();
+                Snapshot snapshot = source.open(store);
+                Stream<Entry> stream = entries(snapshot);
+                Stdout out = new Stdout();
+                JsonLinesWriter lines = json ? new JsonLinesWriter(out) : null) {
+            for (Iterator<Entry> entries = stream.limit(limit).iterator(); entries.hasNext(); ) {
+                Entry entry = entries.next();
+                if (lines != null) {
+                    lines.write(entry.key(), entry.value());
+                } else {
+                    print(entry, out);
+                }
+            }
+            return Exit.DONE;
+        }
+    }
+
+    @Command(
+            name = "list",
+            description = "Print a row's columns in order: column, tab, value.",
+            footer = {"  lhstore list example.org/", "  lhstore list example.org/ from: --limit 10"})
+    public static final class Row extends ListingCommand {
+        @Parameters(index = "0", paramLabel = "ROW", description = "The row.")
+        String row = "";
+
+        @Parameters(index = "1", arity = "0..1", paramLabel = "PREFIX", description = "Only columns that start so.")
+        String prefix = "";
+
+        @Override
+        Stream<Entry> entries(Snapshot snapshot) {
+            return snapshot.list(row, prefix);
+        }
+
+        @Override
+        void print(Entry entry, Stdout out) throws IOException {
+            out.fields(entry.key().column(), entry.value());
+        }
+    }
+
+    @Command(
+            name = "scan",
+            description = "Print the keys at one snapshot, in hash order: row, tab, column, tab, value.",
+            footer = {
+                "  lhstore scan --limit 20",
+                "  lhstore scan --at $at --part 3/8 --column-prefix link:",
+                "  lhstore scan --json | jq -r .row"
+            })
+    public static final class Scan extends ListingCommand {
+        @Mixin
+        final ScanOptions which = new ScanOptions();
+
+        @Override
+        Stream<Entry> entries(Snapshot snapshot) {
+            return snapshot.scan(which.scan());
+        }
+
+        @Override
+        public Integer call() throws IOException {
+            Integer code = super.call();
+            which.reportGaps();
+            return code;
+        }
+
+        @Override
+        void print(Entry entry, Stdout out) throws IOException {
+            out.fields(entry.key().row(), entry.key().column(), entry.value());
+        }
+    }
+}

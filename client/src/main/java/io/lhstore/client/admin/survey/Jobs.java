@@ -1,0 +1,49 @@
+package io.lhstore.client.admin.survey;
+
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.driver.Driver;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.JobOrder;
+import io.lhstore.protocol.wire.Request;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Orders about the cluster's jobs, of whatever kind. */
+public final class Jobs {
+    private static final int LONGEST_POLL_MILLIS = 250;
+
+    private final Cluster cluster;
+
+    public Jobs(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    public ClusterJob await(ClusterJob job, Consumer<ClusterJob> listener) {
+        ClusterJob now = job;
+        for (long waited = 0; now.getState() == ClusterJob.State.RUNNING; now = order(now, JobOrder.newBuilder())) {
+            listener.accept(now);
+            long pause = Math.min(20 + waited / 8, LONGEST_POLL_MILLIS);
+            Cluster.pause(pause);
+            waited += pause;
+        }
+        return now;
+    }
+
+    public ClusterJob order(ClusterJob job, JobOrder.Builder order) {
+        return order(order.setId(job.getId()).setRound(job.getRound())).stream()
+                .filter(now -> now.getId() == job.getId())
+                .findFirst()
+                .orElseThrow(
+                        () -> new RefusedException("the cluster has no record of job " + job.getId() + " any more"));
+    }
+
+    public List<ClusterJob> order(JobOrder.Builder order) {
+        AdminRequest.Builder request = AdminRequest.newBuilder().setJob(order);
+        // The others name the round of the job that they are meant for.
+        return order.hasSubmit()
+                ? cluster.order(request).response().getJobsList()
+                : Driver.join(cluster.ask(null, Request.newBuilder().setAdmin(request)))
+                        .getJobsList();
+    }
+}

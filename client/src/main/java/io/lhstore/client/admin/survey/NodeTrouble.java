@@ -1,0 +1,58 @@
+package io.lhstore.client.admin.survey;
+
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.NodeInfo;
+
+/** The words for what ails a node that answers. */
+public final class NodeTrouble {
+    private static final String DISK_FULL = "disk full";
+    private static final String DISK_STUCK = "disk stuck";
+    private static final String ERASURE_LATE = "erasure late";
+    private static final String FLAPPING = "flapping";
+    private static final String SLOW_CPU = "slow (cpu)";
+    private static final String SLOW_DISK = "slow (disk)";
+    private static final String SLOW_NETWORK = "slow (network)";
+    private static final String SLOW = "is slow, so it leads nothing until it has kept up for a while. ";
+
+    private NodeTrouble() {}
+
+    /** Empty if nothing does. */
+    public static String name(Member member, NodeInfo info) {
+        if (info.getDiskFull()) {
+            return DISK_FULL;
+        }
+        if (info.getCondition().getDiskStuck()) {
+            return DISK_STUCK;
+        }
+        return switch (member.getImpairment()) {
+            case FLAPPING -> FLAPPING;
+            case SLOW_CPU -> SLOW_CPU;
+            case SLOW_DISK -> SLOW_DISK;
+            case SLOW_NETWORK -> SLOW_NETWORK;
+            // Of its disk, the node's own word is newer than the table's.
+            case DISK_FULL, DISK_STUCK, UNIMPAIRED, UNRECOGNIZED ->
+                info.getCondition().getErasureLate() ? ERASURE_LATE : "";
+        };
+    }
+
+    public static String advice(String name) {
+        return switch (name) {
+            case DISK_FULL ->
+                "has a full disk. Its buckets go on without it, and move to other nodes if that lasts. Free some space"
+                        + " or add a node.";
+            case DISK_STUCK ->
+                "has a disk that does not answer. Its buckets go on without it, and move to other nodes if that lasts."
+                        + " Check the disk and the node's log.";
+            case ERASURE_LATE ->
+                "has missed the deadline of erasure, so deleted values may still be in its files. Check its free"
+                        + " space and its disk's load, or raise erase-millis.";
+            case FLAPPING ->
+                "keeps falling silent, so it leads nothing, and its replicas move to other nodes if that lasts."
+                        + " Check its log and its network.";
+            case SLOW_CPU -> SLOW + "Its thread runs late: check what else uses its cores.";
+            case SLOW_DISK -> SLOW + "Its log syncs late: check its disk.";
+            case SLOW_NETWORK -> SLOW + "Its answers arrive late: check its network for delay and loss.";
+            default -> throw new IllegalArgumentException(name);
+        };
+    }
+}

@@ -1,0 +1,19 @@
+package io.lhstore.client.engine.calls;
+
+import java.util.Random;
+
+/** How long to wait before trying again: exponential and jittered. It depends on nothing but the caller's own failures. */
+public final class Backoff {
+    private static final int MOST_DOUBLINGS = 8;
+
+    private final Random random;
+
+    public Backoff(Random random) {
+        this.random = random;
+    }
+
+    /** The wait after that many failures in a row, from 1. */
+    public int millis(int failures) {
+        return random.nextInt(1 << Math.min(failures, MOST_DOUBLINGS));
+    }
+}

@@ -1,0 +1,125 @@
+package io.lhstore.client.engine.calls;
+
+import io.lhstore.client.StoreException;
+import io.lhstore.protocol.ScanFilters;
+import io.lhstore.protocol.request.Operation;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A request that is sent, and sent again, until it has a final answer or its deadline passes. */
+public final class Call {
+    private static final int SMALLEST_PAGE = 64;
+
+    /** A copy of a smaller one costs little, and gets round what is queued. */
+    private static final int HEAVY_BYTES = 4 << 10;
+
+    /** Of the time that a copy has. The rest is for another node, in case only the way to this one is slow. */
+    private static final double SENDING_SHARE = 0.75;
+
+    final Request.Builder request;
+    final long deadline;
+    final Consumer<Response> answered;
+    final Consumer<StoreException> failed;
+    /** The only node that will do. Otherwise the request's key or operation picks one. */
+    public @Nullable Peer addressee;
+    /** The addressee's id, if this is a request for work, which another node can pass on. Otherwise 0. */
+    public int addresseeId;
+    /** A node that is known to have the answer. The next copy goes there, even if the table calls it down. */
+    @Nullable
+    Peer informant;
+    /** Where it was last sent; null while it backs off. */
+    @Nullable
+    Peer peer;
+
+    /** What a large prewrite is waiting for. */
+    @Nullable
+    Call askingRoom;
+
+    long firstSentAt;
+    long sentAt;
+    /** When this copy was last seen to advance towards its node. */
+    long movedAt = Long.MIN_VALUE;
+    /** In {@link Peer#queuedBytes}, what had still to arrive when it was sent, up to its own last byte. */
+    long wayStart;
+
+    long wayEnd;
+    int bytes;
+    int retries;
+    /** How many nodes have been no help, which picks the next one to try. */
+    public int rotation;
+    /** It goes by its rotation alone, and not to the remembered leader. */
+    public boolean doubtsLeader;
+    /** What a node last gave as its reason. */
+    String detail = "";
+    /** The last failure to reach a node. */
+    String trouble = "";
+
+    public Call(Request.Builder request, long deadline, Consumer<Response> answered, Consumer<StoreException> failed) {
+        this.request = request;
+        this.deadline = deadline;
+        this.answered = answered;
+        this.failed = failed;
+    }
+
+    boolean isKeyed() {
+        return addressee == null && Operation.of(request).target() == Operation.Target.BUCKET;
+    }
+
+    boolean isParked() {
+        return request.getTakeWork().getLimit() > 0;
+    }
+
+    boolean isPage() {
+        return request.hasScan() || request.hasChanges();
+    }
+
+    /** Whether a node with time to spare may yet take long over it. */
+    boolean waitsForOthers() {
+        return isParked() || request.hasTurn() || request.hasAskRoom();
+    }
+
+    /** Whether it ends a transaction, or confirms that one has ended. A store that closes waits for these. */
+    boolean isFinishing() {
+        return Operation.of(request).stage() == Operation.Stage.FINISH;
+    }
+
+    /** Since when the node could have had it. A copy of what is still on its way would only slow a slow link further. */
+    long leftAt(Peer receiver, long now) {
+        if (bytes >= HEAVY_BYTES && receiver.arrivedBytes < wayEnd) {
+            double timeUsed = (double) (now - sentAt) / (deadline - sentAt);
+            double arrived = (double) (receiver.arrivedBytes - wayStart) / (wayEnd - wayStart);
+            if (timeUsed >= Math.max(SENDING_SHARE, arrived)) {
+                return sentAt;
+            }
+            if (receiver.draining) {
+                movedAt = now;
+            }
+        }
+        return Math.max(sentAt, movedAt);
+    }
+
+    /** A page that a node could not read in time would take as long again, for ever. Any page is a valid answer. */
+    void askForLess() {
+        int limit = ScanFilters.scanOf(request).getLimit();
+        if (limit > SMALLEST_PAGE) {
+            (request.hasChanges() ? request.getChangesBuilder() : request.getScanBuilder())
+                    .setLimit(Math.max(SMALLEST_PAGE, limit / 4));
+        }
+    }
+
+    /** Why there has been no answer. A node's own explanation says more than a broken connection does. */
+    String explanation() {
+        if (askingRoom != null) {
+            return "it waited for room for a large value: " + askingRoom.explanation();
+        }
+        if (!detail.isEmpty()) {
+            return detail;
+        }
+        if (!trouble.isEmpty()) {
+            return trouble;
+        }
+        return peer == null ? "no node answered" : peer.address + ": no answer";
+    }
+}

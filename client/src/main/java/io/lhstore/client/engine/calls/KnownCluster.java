@@ -1,0 +1,99 @@
+package io.lhstore.client.engine.calls;
+
+import io.lhstore.protocol.table.Lineages;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Lineage;
+import java.util.List;
+
+/**
+ * What all engines of one store share: the cluster that answered first, its newest generation, and its newest list of
+ * nodes. Thread-safe.
+ */
+public final class KnownCluster {
+    /** The addresses of the members, and those of removed members, as of a version of the table. */
+    record Nodes(long version, List<String> members, List<String> retired) {}
+
+    private final List<String> seeds;
+    private volatile long id;
+    private volatile Lineage lineage = Lineage.getDefaultInstance();
+    private volatile Nodes nodes = new Nodes(0, List.of(), List.of());
+
+    /** Of the timestamps that the store was issued: the lowest of this generation, and the highest of all. */
+    private long lowestIssued = Long.MAX_VALUE;
+
+    private long highestIssued;
+
+    /** The highest from earlier generations, whose oracle may have been ahead of this one's. */
+    private long highestEnded;
+
+    /** @param seeds the addresses that the user gave */
+    public KnownCluster(List<String> seeds) {
+        this.seeds = List.copyOf(seeds);
+    }
+
+    public List<String> seeds() {
+        return seeds;
+    }
+
+    /** The id of the generation. 0 until a member has answered. */
+    public long id() {
+        return id;
+    }
+
+    Lineage lineage() {
+        return lineage;
+    }
+
+    /** Whether the frame may be believed. One from a later generation makes that the only one. */
+    boolean accepts(Frame frame) {
+        if (frame.getCluster() == 0) {
+            // The node is in no cluster yet.
+            return true;
+        }
+        if (id == 0 || frame.hasLineage()) {
+            follow(frame.getCluster(), frame.getLineage());
+        }
+        return frame.getCluster() == id;
+    }
+
+    private synchronized void follow(long generation, Lineage itsLineage) {
+        if (id == 0 || Lineages.includes(itsLineage, id)) {
+            if (generation != id) {
+                lowestIssued = Long.MAX_VALUE;
+                highestEnded = highestIssued;
+            }
+            lineage = itsLineage;
+            id = generation;
+        }
+    }
+
+    /** Whether a recovery has ended that generation. */
+    public boolean isEarlier(long generation) {
+        return !Lineages.after(lineage, generation).isEmpty();
+    }
+
+    public synchronized void noteIssued(long generation, long first, long last) {
+        if (generation == id) {
+            lowestIssued = Math.min(lowestIssued, first);
+        } else {
+            // Another engine has learned of a recovery meanwhile.
+            highestEnded = Math.max(highestEnded, last);
+        }
+        highestIssued = Math.max(highestIssued, last);
+    }
+
+    /** Nodes that a recovery gave up go on issuing the same timestamps as the cluster, for other data. */
+    public synchronized boolean mayBeGivenUp(long timestamp) {
+        return lineage.getGenerationsCount() > 0 && (timestamp < lowestIssued || timestamp <= highestEnded);
+    }
+
+    Nodes nodes() {
+        return nodes;
+    }
+
+    synchronized void learn(Nodes newer) {
+        if (newer.version() > nodes.version()) {
+            nodes = newer;
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package io.lhstore.client.engine.calls;
+
+/** See {@link io.lhstore.client.Store.Builder} for what each one means. */
+public record Options(
+        long timeoutMillis, boolean hints, boolean frozenImage, boolean turns, int maxTransactions, Path path) {
+    /** Who takes the steps of a small transaction. */
+    public enum Path {
+        /** A node, when it invites that, as those of a small, crowded cluster do. See journal/coordinator.md. */
+        CHOSEN,
+        DIRECT,
+        COORDINATED
+    }
+
+    public static final Options DEFAULT = new Options(30_000, true, false, true, 4096);
+
+    public Options(long timeoutMillis, boolean hints, boolean frozenImage, boolean turns, int maxTransactions) {
+        this(timeoutMillis, hints, frozenImage, turns, maxTransactions, Path.CHOSEN);
+    }
+
+    public Options with(Path other) {
+        return new Options(timeoutMillis, hints, frozenImage, turns, maxTransactions, other);
+    }
+}

@@ -1,0 +1,289 @@
+package io.lhstore.client.engine.calls;
+
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Lineage;
+import io.lhstore.protocol.wire.Request;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** The connections: packs requests into frames, tells slow nodes from silent ones, and closes what is idle. */
+public final class Peers {
+    /** No call has this id, so the answer counts only as a sign of life. */
+    private static final Request PING = Request.newBuilder().setId(1).build();
+
+    /** Nor has any this one, that of a {@link #tell}. */
+    static final long TELLING_ID = PING.getId() + 1;
+
+    static final long FIRST_CALL_ID = TELLING_ID + 1;
+
+    private static final int PING_MILLIS = 150;
+    private static final int SUSPECT_MILLIS = 400;
+    private static final int SUSPECT_PING_MILLIS = 500;
+    private static final int MOST_ALLOWANCE_MILLIS = 1000;
+
+    /** A ping queues behind the data before it, so that data gets time to pass at this rate. */
+    private static final int SLOW_BYTES_PER_MILLI = 20_000;
+
+    /** Data is given time to pass at this rate before it is sent again: on a slow link, copies only slow each other. */
+    static final int SLOWEST_BYTES_PER_MILLI = 2000;
+
+    /** A renewal could be too late behind this much. */
+    private static final int CROWD_BYTES = 32 << 10;
+
+    private static final int CROWD_MILLIS = 30_000;
+    private static final long PASS_OVER_MILLIS = 1500;
+    private static final int MOST_DOUBLINGS = 3;
+
+    /** Below the age at which nodes ask about a lock that is in nobody's way. */
+    private static final int LINGER_MILLIS = 1000;
+
+    private static final int LINGER_CHECK_MILLIS = 100;
+    private static final int IDLE_MILLIS = 60_000;
+
+    /** Long enough for the table to call a node down that is cut off. */
+    private static final int SHUN_MILLIS = 5000;
+
+    final Lag lag;
+    private final Timers timers;
+    private final Transport transport;
+    private final Tally tally;
+    private final Map<String, Peer> byAddress = new LinkedHashMap<>();
+    private final Set<Peer> open = new LinkedHashSet<>();
+    private final List<Peer> urgent = new ArrayList<>();
+
+    /** With the time since when, oldest first. */
+    private final Map<Peer, Long> lingering = new LinkedHashMap<>();
+
+    private final Timers.Chore lingerEnd;
+    private final Timers.Chore idleCheck;
+
+    public Peers(Timers timers, Transport transport, Tally tally) {
+        this.timers = timers;
+        this.lag = new Lag(timers);
+        this.transport = transport;
+        this.tally = tally;
+        this.lingerEnd = timers.chore(LINGER_CHECK_MILLIS, this::hurryLingering);
+        this.idleCheck = timers.chore(IDLE_MILLIS / 4, this::closeIdle);
+    }
+
+    public Peer at(String address) {
+        return byAddress.computeIfAbsent(address, Peer::new);
+    }
+
+    List<Peer> unconfirmed() {
+        return byAddress.values().stream()
+                .filter(peer -> peer.unconfirmed && !peer.suspect)
+                .toList();
+    }
+
+    /** The request goes at the next flush. */
+    void send(Peer peer, Request request) {
+        peer.outbox.add(request);
+        hurry(peer);
+    }
+
+    /** The request rides with the next frame for this peer, or goes alone within a second. */
+    void sendSoon(Peer peer, Request request) {
+        if (peer.outbox.isEmpty()) {
+            lingering.put(peer, timers.now());
+            lingerEnd.wake();
+        }
+        peer.outbox.add(request);
+    }
+
+    /** Has a node of an earlier generation move on, or stop. Under TLS, it heeds only an administrator. */
+    void tell(Peer peer, Lineage lineage) {
+        send(
+                peer,
+                Request.newBuilder()
+                        .setId(TELLING_ID)
+                        .setAdmin(AdminRequest.newBuilder().setAdopt(lineage))
+                        .build());
+    }
+
+    void dropUnsent(Predicate<Request> unwanted) {
+        byAddress.values().forEach(peer -> peer.outbox.removeIf(unwanted));
+    }
+
+    private void hurry(Peer peer) {
+        if (!peer.urgent) {
+            peer.urgent = true;
+            urgent.add(peer);
+        }
+    }
+
+    private boolean hurryLingering() {
+        long overdue = timers.now() + LINGER_CHECK_MILLIS - LINGER_MILLIS;
+        lingering.entrySet().stream()
+                .takeWhile(since -> since.getValue() <= overdue)
+                .forEach(since -> hurry(since.getKey()));
+        return !lingering.isEmpty();
+    }
+
+    void flush(long cluster) {
+        for (Peer peer : urgent) {
+            peer.urgent = false;
+            lingering.remove(peer);
+            sendRenewalsAside(peer, cluster);
+            for (int first = 0; first < peer.outbox.size(); ) {
+                Frame frame = pack(peer, peer.outbox, first, cluster);
+                transport.send(peer.address, frame);
+                first += frame.getRequestsCount();
+            }
+            peer.outbox.clear();
+        }
+        urgent.clear();
+    }
+
+    /** On a slow link they would wait behind prewrites for longer than a lock lasts. */
+    private void sendRenewalsAside(Peer peer, long cluster) {
+        if (peer.waitingBytes > CROWD_BYTES) {
+            peer.crowdedUntil = timers.now() + CROWD_MILLIS;
+        }
+        if (timers.now() >= peer.crowdedUntil) {
+            return;
+        }
+        List<Request> renewals = peer.outbox.stream().filter(Request::hasRenew).toList();
+        if (!renewals.isEmpty()) {
+            peer.outbox.removeIf(Request::hasRenew);
+            for (int first = 0; first < renewals.size(); ) {
+                Frame frame = pack(peer, renewals, first, cluster);
+                transport.sendAside(peer.address, frame);
+                first += frame.getRequestsCount();
+            }
+        }
+    }
+
+    /** As many as fit, from the first on. */
+    private Frame pack(Peer peer, List<Request> requests, int first, long cluster) {
+        int end = first;
+        for (int bytes = 0; end < requests.size() && bytes < Limits.FRAME_TARGET_BYTES; end++) {
+            bytes += requests.get(end).getSerializedSize();
+        }
+        peer.usedAt = timers.now();
+        if (open.add(peer)) {
+            idleCheck.wake();
+        }
+        tally.frames++;
+        tally.requests += end - first;
+        return Frame.newBuilder()
+                .setCluster(cluster)
+                .addAllRequests(requests.subList(first, end))
+                .build();
+    }
+
+    public void heard(Peer peer) {
+        peer.heard(timers.now());
+    }
+
+    /** Another node's word spares each client its own wait to find out. What this one has heard itself counts for more. */
+    void saidToBeSilent(Peer peer) {
+        if (!peer.suspect && peer.heardAt < timers.now() - SUSPECT_MILLIS) {
+            peer.fellSilent();
+        }
+    }
+
+    void disconnected(Peer peer, String reason) {
+        open.remove(peer);
+        peer.outbox.clear();
+        // Also if it owed nothing: a machine that reboots is silent next, which takes far longer to find out.
+        peer.hungUp(reason);
+    }
+
+    /** The next connection looks the name up again, and may so reach another node. */
+    void heardForeigner(Peer peer, String reason) {
+        peer.hungUp(reason);
+        peer.foreign = true;
+        transport.close(peer.address);
+    }
+
+    /** Whether to send to this peer. Wanting a suspect one is what gets it tried again. */
+    boolean usable(Peer peer) {
+        if (peer.suspect && !peer.down) {
+            pingEvery(peer, SUSPECT_PING_MILLIS);
+        }
+        return !peer.suspect && !peer.down;
+    }
+
+    /** For a relay that has let a call time out. */
+    void shun(Peer relay) {
+        relay.shunnedUntil = timers.now() + SHUN_MILLIS;
+    }
+
+    boolean isShunned(Peer relay) {
+        return timers.now() < relay.shunnedUntil;
+    }
+
+    /** @param ownPause how long this process has just been held up, which is not the peers' fault */
+    void watchSilence(long ownPause) {
+        for (Peer peer : open) {
+            watchBacklog(peer);
+            peer.quietSince = Math.min(timers.now(), peer.quietSince + ownPause);
+            long silence = peer.waiting > peer.parked ? timers.now() - peer.quietSince - allowance(peer) : 0;
+            if (silence >= PING_MILLIS) {
+                pingEvery(peer, peer.suspect ? SUSPECT_PING_MILLIS : PING_MILLIS);
+            }
+            if (silence >= SUSPECT_MILLIS + peer.waitingBytes / SLOW_BYTES_PER_MILLI) {
+                peer.fellSilent();
+                passOverInTime(peer);
+            }
+        }
+    }
+
+    /** Only a crowded connection is worth a system call. That it drains is no sign of life: a paused node's does too. */
+    private void watchBacklog(Peer peer) {
+        long backlog = timers.now() < peer.crowdedUntil && peer.waiting > 0 ? transport.backlogBytes(peer.address) : 0;
+        long unflushed =
+                peer.outbox.stream().mapToLong(Request::getSerializedSize).sum();
+        long arrived = peer.queuedBytes - backlog - unflushed;
+        peer.draining = backlog > 0 && arrived > peer.arrivedBytes;
+        peer.arrivedBytes = Math.max(peer.arrivedBytes, arrived);
+    }
+
+    /** A paused node keeps its connections open. The wait doubles, in case every address is only slow. */
+    private void passOverInTime(Peer peer) {
+        if (peer.passOverAt == 0 || peer.draining) {
+            peer.passOverAt = timers.now()
+                    + (PASS_OVER_MILLIS << Math.min(peer.passedOver, MOST_DOUBLINGS))
+                    + peer.waitingBytes / SLOWEST_BYTES_PER_MILLI;
+        } else if (timers.now() >= peer.passOverAt) {
+            peer.passOverAt = 0;
+            peer.passedOver++;
+            transport.passOver(peer.address);
+        }
+    }
+
+    /** A node that says it is overloaded is slow to answer, and pings from every client would finish it off. */
+    private long allowance(Peer peer) {
+        return Math.max(lag.allowanceMillis(), Math.min(peer.startDelayMillis(timers.now()), MOST_ALLOWANCE_MILLIS));
+    }
+
+    private void pingEvery(Peer peer, int millis) {
+        if (peer.pingedAt <= timers.now() - millis) {
+            peer.pingedAt = timers.now();
+            send(peer, PING);
+        }
+    }
+
+    private boolean closeIdle() {
+        for (Peer peer : List.copyOf(open)) {
+            if (peer.waiting == 0 && timers.now() - peer.usedAt >= IDLE_MILLIS) {
+                open.remove(peer);
+                transport.close(peer.address);
+            }
+        }
+        return !open.isEmpty();
+    }
+
+    void closeAll() {
+        open.forEach(peer -> transport.close(peer.address));
+        open.clear();
+    }
+}

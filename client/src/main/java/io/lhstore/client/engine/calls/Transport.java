@@ -1,0 +1,30 @@
+package io.lhstore.client.engine.calls;
+
+import io.lhstore.protocol.wire.Frame;
+
+/** The engine's way out. No method may call back into the engine. */
+public interface Transport {
+    /** Connects first if need be. A failure is reported later, to {@link io.lhstore.client.engine.Engine#disconnected}. */
+    void send(String address, Frame frame);
+
+    /** As {@link #send}, but the frame does not queue behind what that has sent. A failure is not reported. */
+    default void sendAside(String address, Frame frame) {
+        send(address, frame);
+    }
+
+    /** How much of what {@link #send} was given has still to reach the other machine, or 0 if that is not known. */
+    default long backlogBytes(String address) {
+        return 0;
+    }
+
+    /** Nothing answers there. If the name has other addresses, the next frame goes to another. */
+    default void passOver(String address) {}
+
+    /** The connection is no longer wanted. */
+    void close(String address);
+
+    /** Takes the thread's leave to start one transaction. After a refusal, the engine is flushed when it may ask again. */
+    default boolean mayStart() {
+        return true;
+    }
+}

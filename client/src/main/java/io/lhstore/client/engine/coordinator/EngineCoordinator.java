@@ -1,0 +1,351 @@
+package io.lhstore.client.engine.coordinator;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.client.CommitUnknownException;
+import io.lhstore.client.ConflictException;
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.SnapshotTooOldException;
+import io.lhstore.client.StoreException;
+import io.lhstore.client.engine.Commit;
+import io.lhstore.client.engine.Engine;
+import io.lhstore.client.engine.Turns;
+import io.lhstore.client.engine.Txn;
+import io.lhstore.client.engine.calls.Calls;
+import io.lhstore.client.engine.calls.KnownCluster;
+import io.lhstore.client.engine.calls.Options;
+import io.lhstore.client.engine.calls.Transport;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.request.Coordinator;
+import io.lhstore.protocol.request.SweepStep;
+import io.lhstore.protocol.table.FeatureLevel;
+import io.lhstore.protocol.wire.Coordinate;
+import io.lhstore.protocol.wire.Coordinated;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.KeyName;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.Response.Code;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Takes thin clients' steps with an {@link Engine} that runs on a node, and leaves all routing to that node. */
+public final class EngineCoordinator implements Coordinator {
+    private static final String NODE = "the coordinator";
+    private static final int LONGEST_MILLIS = 30_000;
+
+    /** A commit that runs out of time is rolled back, and a large one may need all of its client's timeout. */
+    private static final int LONGEST_COMMIT_MILLIS = 600_000;
+
+    /** The objects that a key and its value need here. */
+    private static final int KEY_OVERHEAD_BYTES = 112;
+
+    private final Engine engine;
+    private final SweepSteps sweepSteps;
+    private final Room room;
+    private long heldKeys;
+    private long heldBytes;
+
+    /** The futures would swallow it, and a node must not go on after one. */
+    private int featureLevel;
+
+    private @Nullable Throwable bug;
+
+    public EngineCoordinator(long seed, Room room, Consumer<Request> node) {
+        this.room = room;
+        engine = new Engine(new KnownCluster(List.of(NODE)), Options.DEFAULT, seed, new Transport() {
+            @Override
+            public void send(String address, Frame frame) {
+                frame.getRequestsList().forEach(node);
+            }
+
+            @Override
+            public void close(String address) {}
+        });
+        engine.leaveRoutingTo(NODE);
+        sweepSteps = new SweepSteps(engine);
+    }
+
+    @Override
+    public void tick(long nowMillis) {
+        engine.tick(nowMillis);
+    }
+
+    @Override
+    public void exchange(List<Response> answers) {
+        if (!answers.isEmpty()) {
+            engine.receive(
+                    NODE,
+                    Frame.newBuilder()
+                            .setSupportedLevel(FeatureLevel.SUPPORTED)
+                            .addAllResponses(answers)
+                            .build());
+        }
+        engine.flush();
+        if (bug != null) {
+            throw new IllegalStateException("the coordinator failed", bug);
+        }
+    }
+
+    @Override
+    public long heldBytes() {
+        return heldBytes;
+    }
+
+    @Override
+    public boolean hasRoom() {
+        return hasRoom(1);
+    }
+
+    private boolean hasRoom(int share) {
+        return heldKeys * share <= room.keys() && heldBytes * share <= room.bytes();
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public void serve(Request request, int featureLevel, Consumer<Response.Builder> answer) {
+        this.featureLevel = featureLevel;
+        Coordinate order = request.getCoordinate();
+        // Reads wait for locks, so they must leave room for the commits that end those.
+        int share = order.hasRead() || order.hasPage() || order.hasAskRoom() ? 2 : 1;
+        if (!hasRoom(share)) {
+            answer.accept(refusal(Code.OVERLOADED, "the node has no room to coordinate more"));
+            return;
+        }
+        int keys = 1
+                + order.getRead().getKeysCount()
+                + order.getRead().getTurnsCount()
+                + order.getCommit().getWritesCount();
+        long bytes = request.getSerializedSize() + (long) KEY_OVERHEAD_BYTES * (keys - 1);
+        heldKeys += keys;
+        heldBytes += bytes;
+        take(order, request.getTimestamp(), answer).whenComplete((ended, failure) -> {
+            heldKeys -= keys;
+            heldBytes -= bytes;
+            bug = failure != null ? failure : bug;
+        });
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public void sweep(SweepStep step) {
+        sweepSteps.take(step).whenComplete((ended, failure) -> bug = failure != null ? failure : bug);
+    }
+
+    /** Completes when the request's memory is free again. */
+    private CompletableFuture<?> take(Coordinate order, long start, Consumer<Response.Builder> answer) {
+        int millis = order.getTimeoutMillis();
+        int longest = order.hasCommit() ? LONGEST_COMMIT_MILLIS : LONGEST_MILLIS;
+        long deadline = engine.timers.now() + (millis > 0 ? Math.min(millis, longest) : LONGEST_MILLIS);
+        if (order.hasCommit()) {
+            return commit(order, start, deadline, answer);
+        }
+        CompletableFuture<Response.Builder> result = switch (order.getStepCase()) {
+            case READ -> read(order, start, deadline);
+            case PAGE -> atStart(start, deadline, timestamp -> page(order.getPage(), timestamp, deadline));
+            case OUTCOME -> outcome(order.getOutcome().getPrimary(), start, deadline);
+            case ASK_ROOM ->
+                engine.call(
+                                Calls.askingRoom(
+                                        Coordinator.keyOf(order.getAskRoom().getKey()),
+                                        start,
+                                        order.getAskRoom().getBytes()),
+                                deadline)
+                        // With no locks to give up, it waits for a node that is full of them.
+                        .thenApply(granted -> granted.getCode() == Code.CONFLICT
+                                ? refusal(Code.OVERLOADED, granted.getDetail())
+                                : Response.newBuilder());
+            case RELEASE -> {
+                Turns.held(engine, order.getTicket(), keys(order.getRelease().getTurnsList()))
+                        .releaseAll();
+                yield CompletableFuture.completedFuture(Response.newBuilder());
+            }
+            case RENEW -> {
+                Turns.held(engine, order.getTicket(), keys(order.getRenew().getTurnsList()))
+                        .renewAll();
+                yield CompletableFuture.completedFuture(Response.newBuilder());
+            }
+            case COMMIT, NODES, STEP_NOT_SET ->
+                CompletableFuture.completedFuture(refusal(Code.UNSUPPORTED, "the node does not know this step"));
+        };
+        return result.exceptionally(failure -> refusal(failure, Code.RETRY)).thenAccept(answer);
+    }
+
+    private CompletableFuture<Response.Builder> read(Coordinate order, long start, long deadline) {
+        List<ByteString> keys = keys(order.getRead().getKeysList());
+        Function<Long, CompletableFuture<Response.Builder>> get =
+                timestamp -> new Values(keys).get(timestamp, deadline);
+        if (start != 0 || order.getRead().getTurnsCount() == 0) {
+            return atStart(start, deadline, get);
+        }
+        Turns turns = new Turns(engine);
+        keys(order.getRead().getTurnsList()).forEach(key -> turns.want(key, order.getTicket()));
+        return turns.acquire(featureLevel, deadline)
+                .thenCompose(spare -> atStart(spare, deadline, get))
+                .whenComplete((found, failure) -> {
+                    if (failure != null) {
+                        turns.releaseAll();
+                    } else {
+                        turns.used();
+                    }
+                });
+    }
+
+    private CompletableFuture<Response.Builder> atStart(
+            long start, long deadline, Function<Long, CompletableFuture<Response.Builder>> read) {
+        if (start != 0) {
+            return read.apply(start);
+        }
+        Txn snapshot = new Txn(engine, null, null);
+        return snapshot.readAtStart(List.of(), deadline, read).whenComplete((found, failure) -> snapshot.close());
+    }
+
+    /** Nobody knows a value's size before it has come, so one that finds no room while it waits for the rest is let go. */
+    private final class Values {
+        private final List<ByteString> keys;
+        private final Coordinated.Found[] found;
+        private int missing;
+        private long bytes;
+
+        Values(List<ByteString> keys) {
+            this.keys = keys;
+            found = new Coordinated.Found[keys.size()];
+            missing = keys.size();
+        }
+
+        CompletableFuture<Response.Builder> get(long timestamp, long deadline) {
+            return Txn.getEach(engine, keys, timestamp, deadline, this::keep)
+                    .whenComplete((all, failure) -> heldBytes -= bytes)
+                    .thenApply(all -> Response.newBuilder()
+                            .setTimestamp(timestamp)
+                            .setCoordinated(Coordinated.newBuilder().addAllFound(List.of(found))));
+        }
+
+        private @Nullable StoreException keep(int index, Response response) {
+            int size = response.getValue().size();
+            boolean fits = --missing == 0 || (bytes + size <= Limits.FRAME_TARGET_BYTES && heldBytes <= room.bytes());
+            Coordinated.Found.Builder one = Coordinated.Found.newBuilder().setContended(response.getContended());
+            if (response.hasValue() && fits) {
+                one.setValue(response.getValue());
+                bytes += size;
+                heldBytes += size;
+            } else {
+                one.setOmitted(response.hasValue());
+            }
+            found[index] = one.build();
+            return response.getCode() == Code.OK ? null : Engine.failure(response);
+        }
+    }
+
+    private CompletableFuture<Response.Builder> page(Coordinate.Page page, long timestamp, long deadline) {
+        Request.Scan.Builder scan = Request.Scan.newBuilder().setLimit(page.getLimit());
+        ByteString first = Keys.startOf(0);
+        if (page.hasRow()) {
+            first = Keys.encode(
+                    page.getRow().toByteArray(), page.getColumnPrefix().toByteArray());
+            scan.setPrefix(first);
+        } else {
+            scan.getFilterBuilder().setRowPrefix(page.getRowPrefix()).setColumnPrefix(page.getColumnPrefix());
+        }
+        ByteString from = Keys.ORDER.compare(page.getResume(), first) > 0 ? page.getResume() : first;
+        Request.Builder request = Calls.request(from, timestamp);
+        return engine.call(
+                        page.hasSince() ? request.setChanges(scan.setSince(page.getSince())) : request.setScan(scan),
+                        deadline)
+                .thenApply(response -> {
+                    if (response.getCode() != Code.OK) {
+                        throw Engine.failure(response);
+                    }
+                    Coordinated.Builder items = Coordinated.newBuilder();
+                    for (Response.Entry entry : response.getEntriesList()) {
+                        items.addItems(Coordinated.Item.newBuilder()
+                                .setRow(ByteString.copyFrom(Keys.row(entry.getKey())))
+                                .setColumn(ByteString.copyFrom(Keys.column(entry.getKey())))
+                                .setValue(entry.getValue())
+                                .setDeleted(entry.getDeleted())
+                                .build());
+                    }
+                    return Response.newBuilder()
+                            .setTimestamp(timestamp)
+                            .setResume(response.getResume())
+                            .setCoordinated(items);
+                });
+    }
+
+    private CompletableFuture<Response.Builder> outcome(KeyName primary, long start, long deadline) {
+        return engine.call(Commit.settling(Coordinator.keyOf(primary), start), deadline)
+                .thenApply(verdict ->
+                        refusal(verdict.getCode(), verdict.getDetail()).setTimestamp(verdict.getTimestamp()));
+    }
+
+    private CompletableFuture<?> commit(
+            Coordinate order, long start, long deadline, Consumer<Response.Builder> answer) {
+        List<Map.Entry<ByteString, Optional<ByteString>>> writes = new ArrayList<>();
+        List<ByteString> turns = new ArrayList<>(0);
+        Set<ByteString> distinct = new HashSet<>();
+        for (Coordinate.Write write : order.getCommit().getWritesList()) {
+            ByteString key = Coordinator.keyOf(write.getKey());
+            writes.add(Map.entry(key, write.hasValue() ? Optional.of(write.getValue()) : Optional.empty()));
+            distinct.add(key);
+            if (write.getTurn()) {
+                turns.add(key);
+            }
+        }
+        if (distinct.size() < writes.size() || Commit.needsStandIn(writes)) {
+            answer.accept(refusal(Code.INVALID, "a key comes twice, or the primary is too long for so many writes"));
+            return CompletableFuture.completedFuture(null);
+        }
+        Commit commit = Commit.shared(engine, start, writes, Turns.held(engine, order.getTicket(), turns), deadline);
+        return commit.run()
+                .handle((timestamp, failure) ->
+                        failure == null ? Response.newBuilder().setTimestamp(timestamp) : notCommitted(commit, failure))
+                .thenAccept(answer)
+                .thenCompose(answered -> commit.cleanedUp());
+    }
+
+    private static Response.Builder notCommitted(Commit commit, Throwable failure) {
+        Response.Builder response = refusal(failure, Code.ROLLED_BACK);
+        // INVALID would say only that this copy did nothing.
+        response.setCode(response.getCode() == Code.INVALID ? Code.ROLLED_BACK : response.getCode());
+        if (commit.refused() >= 0) {
+            response.getCoordinatedBuilder().setRefused(commit.refused());
+        }
+        return response;
+    }
+
+    private static Response.Builder refusal(Throwable failure, Code otherwise) {
+        if (!(Engine.cause(failure) instanceof StoreException cause)) {
+            throw new IllegalStateException(failure);
+        }
+        if (cause instanceof CommitUnknownException) {
+            return refusal(Code.UNDECIDED, String.valueOf(cause.getCause()));
+        }
+        Code code = otherwise;
+        if (cause instanceof ConflictException) {
+            code = Code.CONFLICT;
+        } else if (cause instanceof SnapshotTooOldException) {
+            code = Code.TOO_OLD;
+        } else if (cause instanceof RefusedException) {
+            code = Code.INVALID;
+        }
+        return refusal(code, String.valueOf(cause.getMessage()));
+    }
+
+    private static Response.Builder refusal(Code code, String detail) {
+        return Response.newBuilder().setCode(code).setDetail(detail);
+    }
+
+    private static List<ByteString> keys(List<KeyName> names) {
+        List<ByteString> keys = new ArrayList<>(names.size());
+        names.forEach(name -> keys.add(Coordinator.keyOf(name)));
+        return keys;
+    }
+}

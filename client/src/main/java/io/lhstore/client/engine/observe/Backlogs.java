@@ -1,0 +1,269 @@
+package io.lhstore.client.engine.observe;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.StoreException;
+import io.lhstore.client.engine.Engine;
+import io.lhstore.client.engine.Orders;
+import io.lhstore.client.engine.calls.Batch;
+import io.lhstore.client.engine.calls.Calls;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.AskBacklog;
+import io.lhstore.protocol.wire.BucketBacklog;
+import io.lhstore.protocol.wire.NoticeList;
+import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.ObserverSet;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Asks buckets what they have pending for observers. */
+public final class Backlogs {
+    private static final int WITNESSES = 16;
+    private static final int CONFIRMING_MILLIS = 5000;
+
+    private Backlogs() {}
+
+    /** The answers of buckets that together cover the whole file once, whatever splits meanwhile. */
+    public static CompletableFuture<List<BucketBacklog>> ofAll(Engine engine) {
+        return ofAll(engine, 0, Long.MAX_VALUE);
+    }
+
+    /** The same, but it gives up after that time if the store's timeout is longer. */
+    public static CompletableFuture<List<BucketBacklog>> ofAllWithin(Engine engine, long millis) {
+        return ofAll(engine, 0, engine.timers.now() + Math.min(millis, Long.MAX_VALUE / 2));
+    }
+
+    private static CompletableFuture<List<BucketBacklog>> ofAll(Engine engine, long snapshot, long end) {
+        int image = engine.layout().buckets();
+        List<Range> ranges = IntStream.range(0, image)
+                .mapToObj(bucket -> Range.of(bucket, Lh.bucketLevel(bucket, image)))
+                .toList();
+        return ask(engine, ranges, snapshot, end, new ArrayList<>());
+    }
+
+    /** A page of the notices that were pending in the snapshot, from that key or a position's start on. */
+    public static CompletableFuture<BucketBacklog> page(Engine engine, ByteString from, long snapshot) {
+        return call(
+                engine,
+                Calls.request(from, snapshot)
+                        .setAskBacklog(AskBacklog.newBuilder().setList(true).setPaged(true)));
+    }
+
+    /** One bucket's answer. If the snapshot is not 0, it has the observers that a backup of that needs. */
+    public static CompletableFuture<BucketBacklog> of(Engine engine, long position, long snapshot) {
+        return call(engine, request(position, snapshot));
+    }
+
+    /**
+     * Those whose whole backlog is in the snapshot. Any bucket knows them, and several are asked, since some may have no
+     * leader. But each follows a drop at a time of its own, so all must vouch for an observer that is gone.
+     */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public static CompletableFuture<List<ObserverDefinition>> observersAt(Engine engine, long snapshot) {
+        CompletableFuture<BucketBacklog> first = new CompletableFuture<>();
+        CompletableFuture.allOf(IntStream.range(
+                                0,
+                                Math.max(1, Math.min(WITNESSES, engine.layout().buckets())))
+                        .mapToObj(bucket ->
+                                of(engine, Long.reverse(bucket), snapshot).thenAccept(first::complete))
+                        .toArray(CompletableFuture[]::new))
+                .exceptionally(failure -> {
+                    first.completeExceptionally(Engine.cause(failure));
+                    return null;
+                });
+        return first.thenCompose(witness -> mayBeTorn(engine, witness)
+                .thenCompose(
+                        doubt -> doubt ? tornAt(engine, snapshot) : CompletableFuture.completedFuture(Set.<String>of()))
+                .thenApply(torn -> inSnapshot(witness).stream()
+                        .filter(observer -> !torn.contains(observer.getName()))
+                        .toList()));
+    }
+
+    /** Gives that name, or refuses if the snapshot has only a part of that observer's backlog. */
+    public static CompletableFuture<String> requireWhole(Engine engine, long snapshot, String observer) {
+        return observersAt(engine, snapshot)
+                .thenCompose(
+                        whole -> whole.stream().map(ObserverDefinition::getName).anyMatch(observer::equals)
+                                ? CompletableFuture.completedFuture(Set.<String>of())
+                                : tornAt(engine, snapshot))
+                .thenApply(torn -> {
+                    if (torn.contains(observer)) {
+                        throw new RefusedException("the observer " + observer + " was being dropped at timestamp "
+                                + snapshot + ", so only a part of its backlog is known: take another snapshot");
+                    }
+                    return observer;
+                });
+    }
+
+    /** A bucket follows a drop only once the control group has confirmed it. */
+    private static CompletableFuture<Boolean> mayBeTorn(Engine engine, BucketBacklog witness) {
+        List<ObserverDefinition> seen = inSnapshot(witness);
+        if (seen.isEmpty()
+                || witness.getDroppedSinceCount() + witness.getDefinedSinceCount() + witness.getRedefinedCount() > 0) {
+            return CompletableFuture.completedFuture(!seen.isEmpty());
+        }
+        return new Orders(engine, CONFIRMING_MILLIS)
+                .header()
+                .handle((table, failure) -> failure != null
+                        || (table.getVersion() != 0
+                                && !seen.stream()
+                                        .allMatch(observer -> isStillIn(table.getObservers(), observer, witness))));
+    }
+
+    private static boolean isStillIn(ObserverSet now, ObserverDefinition observer, BucketBacklog witness) {
+        return now.getObserversList().contains(observer)
+                && now.getBirthsOrDefault(observer.getName(), 0) == birth(witness, observer.getName());
+    }
+
+    private static long birth(BucketBacklog bucket, String observer) {
+        return bucket.getInSnapshot().getBirthsOrDefault(observer, 0);
+    }
+
+    /**
+     * The observers that were being dropped at that snapshot: some buckets have their notifications in it, and others had
+     * given them up, or had the next observer of that name already.
+     */
+    private static CompletableFuture<Set<String>> tornAt(Engine engine, long snapshot) {
+        return ofAll(engine, snapshot, Long.MAX_VALUE).thenApply(all -> {
+            // For each name that a bucket had, the oldest definitions that such a bucket has now.
+            Map<String, Long> had = new TreeMap<>();
+            Set<String> dropped = new TreeSet<>();
+            Map<String, Long> births = new TreeMap<>();
+            Set<String> torn = new TreeSet<>();
+            for (BucketBacklog bucket : all) {
+                for (String name : namesAt(bucket)) {
+                    had.merge(name, bucket.getVersion(), Math::min);
+                    long birth = birth(bucket, name);
+                    if (births.computeIfAbsent(name, first -> birth) != birth) {
+                        torn.add(name);
+                    }
+                }
+                dropped.addAll(bucket.getDroppedSinceList());
+            }
+            for (BucketBacklog bucket : all) {
+                List<String> own = namesAt(bucket);
+                had.forEach((name, version) -> {
+                    // Otherwise this bucket is only late to learn of a definition.
+                    boolean isAhead = bucket.getVersion() > version
+                            && !bucket.getDefinedSinceList().contains(name);
+                    if (!own.contains(name) && (isAhead || dropped.contains(name))) {
+                        torn.add(name);
+                    }
+                });
+            }
+            return torn;
+        });
+    }
+
+    private static List<String> namesAt(BucketBacklog bucket) {
+        return inSnapshot(bucket).stream()
+                .map(ObserverDefinition::getName)
+                .filter(name -> !bucket.getDefinedSinceList().contains(name))
+                .toList();
+    }
+
+    private static List<ObserverDefinition> inSnapshot(BucketBacklog bucket) {
+        return bucket.hasInSnapshot()
+                ? bucket.getInSnapshot().getObserversList()
+                : bucket.getObserversList().stream()
+                        .map(BucketBacklog.Observer::getDefinition)
+                        .toList();
+    }
+
+    private static CompletableFuture<BucketBacklog> call(Engine engine, Request.Builder request) {
+        return engine.call(request, engine.deadline()).thenApply(response -> {
+            StoreException failure = failure(response);
+            if (failure != null) {
+                throw failure;
+            }
+            return response.getBacklog();
+        });
+    }
+
+    /** The notices in a page of a ledger, from its value as a user would read it. */
+    public static List<ByteString> noticesIn(byte[] page) {
+        try {
+            return NoticeList.parseFrom(page).getNoticesList();
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("a page of notifications does not decode", e);
+        }
+    }
+
+    /**
+     * Whether nothing was pending anywhere between two surveys. One alone can't tell, since a run may pass its work on to
+     * a bucket that has answered already. That would raise a count of runs.
+     */
+    public static boolean wasIdleBetween(List<BucketBacklog> earlier, List<BucketBacklog> later) {
+        return isEmpty(earlier) && isEmpty(later) && runs(earlier) == runs(later);
+    }
+
+    public static boolean isEmpty(List<BucketBacklog> survey) {
+        return survey.stream()
+                .allMatch(bucket -> bucket.getLocks() == 0
+                        && bucket.getObserversList().stream().allMatch(observer -> observer.getPending() == 0));
+    }
+
+    private static long runs(List<BucketBacklog> survey) {
+        return survey.stream()
+                .flatMap(bucket -> bucket.getObserversList().stream())
+                .mapToLong(BucketBacklog.Observer::getRuns)
+                .sum();
+    }
+
+    private static CompletableFuture<List<BucketBacklog>> ask(
+            Engine engine, List<Range> ranges, long snapshot, long end, List<BucketBacklog> answers) {
+        List<Range> splitOff = new ArrayList<>();
+        Batch.Judge judge = (index, response) -> {
+            StoreException failure = failure(response);
+            if (failure == null) {
+                answers.add(response.getBacklog());
+                for (long last = response.getBacklog().getLastPosition();
+                        Long.compareUnsigned(last, ranges.get(index).last()) < 0;
+                        last = upperHalf(last).last()) {
+                    splitOff.add(upperHalf(last));
+                }
+            }
+            return failure;
+        };
+        return new Batch(
+                        engine.calls,
+                        ranges.size(),
+                        Math.min(engine.deadline(), end),
+                        i -> request(ranges.get(i).first(), snapshot),
+                        judge)
+                .run()
+                .thenCompose(done -> splitOff.isEmpty()
+                        ? CompletableFuture.completedFuture(answers)
+                        : ask(engine, splitOff, snapshot, end, answers));
+    }
+
+    /** What a bucket gave away in the split after which it ended there. */
+    private static Range upperHalf(long last) {
+        return new Range(last + 1, last + Long.lowestOneBit(last + 1));
+    }
+
+    private static Request.Builder request(long position, long snapshot) {
+        return Calls.request(Keys.startOf(position), snapshot).setAskBacklog(AskBacklog.getDefaultInstance());
+    }
+
+    private static @Nullable StoreException failure(Response response) {
+        if (response.getCode() != Response.Code.OK) {
+            return Engine.failure(response);
+        }
+        return response.hasBacklog()
+                ? null
+                : new RefusedException("observers need feature level 2: finish upgrading the nodes");
+    }
+}

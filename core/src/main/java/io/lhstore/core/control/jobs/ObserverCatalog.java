@@ -1,0 +1,76 @@
+package io.lhstore.core.control.jobs;
+
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.ObserverSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The observers as they will be in the next change of the table. */
+public final class ObserverCatalog {
+    private static final int BIRTHS_LEVEL = 4;
+
+    private final Layout layout;
+    private ObserverSet observers;
+
+    public ObserverCatalog(Layout layout) {
+        observers = layout.observers();
+        this.layout = layout;
+    }
+
+    public ObserverSet observers() {
+        return observers;
+    }
+
+    /** Returns the objection, if there is one. */
+    public @Nullable String define(ObserverDefinition wanted) {
+        String objection = objection(wanted);
+        if (objection == null && !has(wanted.getName())) {
+            ObserverSet.Builder next = next().addObservers(wanted);
+            if (layout.featureLevel() >= BIRTHS_LEVEL) {
+                next.putBirths(wanted.getName(), next.getVersion());
+            }
+            observers = next.build();
+        }
+        return objection;
+    }
+
+    boolean has(String name) {
+        return without(name).size() < observers.getObserversCount();
+    }
+
+    @Nullable
+    String objection(ObserverDefinition wanted) {
+        if (has(wanted.getName())) {
+            return observers.getObserversList().contains(wanted)
+                    ? null
+                    : "the observer " + wanted.getName() + " is defined for other columns: drop it first";
+        }
+        if (observers.getObserversCount() >= Limits.OBSERVERS) {
+            return "a cluster has at most " + Limits.OBSERVERS + " observers";
+        }
+        return null;
+    }
+
+    public void drop(String name) {
+        List<ObserverDefinition> rest = without(name);
+        if (rest.size() < observers.getObserversCount()) {
+            observers = next().clearObservers()
+                    .addAllObservers(rest)
+                    .removeBirths(name)
+                    .build();
+        }
+    }
+
+    private List<ObserverDefinition> without(String name) {
+        List<ObserverDefinition> rest = new ArrayList<>(observers.getObserversList());
+        rest.removeIf(observer -> observer.getName().equals(name));
+        return rest;
+    }
+
+    private ObserverSet.Builder next() {
+        return observers.toBuilder().setVersion(observers.getVersion() + 1);
+    }
+}

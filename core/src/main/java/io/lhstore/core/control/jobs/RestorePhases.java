@@ -1,0 +1,220 @@
+package io.lhstore.core.control.jobs;
+
+import io.lhstore.core.runtime.PeerContext.Question;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.RangeSet;
+import io.lhstore.protocol.table.Generations;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.Restorations;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.ClusterJob.State;
+import io.lhstore.protocol.wire.GroupFact;
+import io.lhstore.protocol.wire.KeyGap;
+import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.RestorePlan;
+import io.lhstore.protocol.wire.RestorePlan.Phase;
+import io.lhstore.protocol.wire.RestoreStep.Kind;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a restore to its next phase once every bucket of its ranges has reported the step of the present one. */
+final class RestorePhases implements JobKind {
+    private static final String REBUILT = "a bucket was recovered during the restore";
+
+    private final Layout layout;
+    private final ObserverCatalog catalog;
+    private Hearing hearing = new Hearing(0, Phase.CLOSING);
+
+    /** What has been heard in one phase of one round. */
+    private static final class Hearing {
+        final long round;
+        final Phase phase;
+        final RangeSet stepped = new RangeSet();
+        final Set<Kind> kinds = EnumSet.noneOf(Kind.class);
+        boolean asking;
+        long timestamp;
+
+        Hearing(long round, Phase phase) {
+            this.round = round;
+            this.phase = phase;
+        }
+    }
+
+    RestorePhases(Layout layout, ObserverCatalog catalog) {
+        this.layout = layout;
+        this.catalog = catalog;
+    }
+
+    void hear(GroupFact fact) {
+        if (fact.hasRestore() && fact.getRestore().getRound() == hearing.round && Groups.isBucket(fact.getGroup())) {
+            Kind kind = fact.getRestore().getKind();
+            hearing.kinds.add(kind);
+            if ((kind == Kind.CLOSED) == (hearing.phase == Phase.CLOSING)) {
+                hearing.stepped.add(Range.of(fact.getGroup(), fact.getLevel()));
+            }
+        }
+    }
+
+    @Override
+    public boolean areRivals(ClusterJob.Builder one, ClusterJob.Builder other) {
+        return true;
+    }
+
+    @Override
+    public @Nullable String admit(ClusterJob.Builder job, List<ClusterJob.Builder> running) {
+        RestorePlan.Builder plan = job.getRestoreBuilder().clearPhase().clearTimestamp();
+        List<ObserverDefinition> wanted = List.copyOf(plan.getObserversList());
+        plan.clearObservers();
+        for (ObserverDefinition observer : wanted) {
+            String objection = catalog.objection(observer);
+            if (objection != null) {
+                return objection;
+            } else if (!catalog.has(observer.getName())) {
+                plan.addObservers(observer);
+            }
+        }
+        return catalog.observers().getObserversCount() + plan.getObserversCount() > Limits.OBSERVERS
+                ? "a cluster has at most " + Limits.OBSERVERS + " observers: drop some to make room for the backup's"
+                : null;
+    }
+
+    @Override
+    public @Nullable String join(ClusterJob.Builder running, ClusterJob wanted) {
+        if (!Restorations.isSame(running.getRestore(), wanted.getRestore())) {
+            return "the cluster is in the middle of " + Restorations.describe(running.getRestore())
+                    + ": wait for its end, or end it with `lhstore restore --abandon`";
+        }
+        running.getRestoreBuilder().setUrl(wanted.getRestore().getUrl());
+        return null;
+    }
+
+    @Override
+    public boolean hasWork(ClusterJob.Builder job) {
+        return job.getRestore().getPhase() == Phase.LOADING;
+    }
+
+    @Override
+    public void finish(ClusterJob.Builder job) {
+        job.getRestoreBuilder().setPhase(Phase.OPENING);
+    }
+
+    @Override
+    public @Nullable String stop(ClusterJob.Builder job, String failure) {
+        RestorePlan.Builder plan = job.getRestoreBuilder();
+        if (plan.getPhase() == Phase.OPENING) {
+            return "the restore is whole already, and buckets may be serving it";
+        } else if (plan.getPhase() != Phase.UNDOING) {
+            if (plan.getTimestamp() != 0 || job.getRound() != job.getId()) {
+                // An operator may have given the name to another observer since.
+                plan.getObserversList().stream()
+                        .filter(catalog.observers().getObserversList()::contains)
+                        .forEach(observer -> catalog.drop(observer.getName()));
+            }
+            plan.setPhase(Phase.UNDOING);
+            job.setFailure(failure);
+        }
+        return null;
+    }
+
+    @Override
+    public void startOver(ClusterJob.Builder job) {
+        job.getRestoreBuilder().clearPhase().clearTimestamp();
+    }
+
+    @Override
+    public @Nullable String review(ClusterJob.Builder job, Consumer<Question> ask) {
+        RestorePlan.Builder plan = job.getRestoreBuilder();
+        if (hearing.round != job.getRound() || hearing.phase != plan.getPhase()) {
+            hearing = new Hearing(job.getRound(), plan.getPhase());
+        }
+        boolean allStepped = Restorations.ranges(plan).stream().allMatch(hearing.stepped::covers);
+        boolean spoiled = hearing.kinds.contains(Kind.SPOILED);
+        switch (plan.getPhase()) {
+            case CLOSING, LOADING -> {
+                if (hearing.kinds.contains(Kind.OCCUPIED)) {
+                    stop(job, Restorations.occupied(plan));
+                } else if (hearing.kinds.contains(Kind.OPENED) && plan.getTimestamp() != 0) {
+                    // This and the next: the control group was rebuilt, and has forgotten what it decided.
+                    finish(job);
+                } else if (hearing.kinds.contains(Kind.RELEASED)) {
+                    stop(job, "");
+                } else if (spoiled || hearing.kinds.contains(Kind.OPENED)) {
+                    return REBUILT;
+                } else if (plan.getPhase() == Phase.CLOSING && allStepped) {
+                    // The lost history may have loaded in this round, and its carrier would go on from its own
+                    // checkpoint.
+                    if (Generations.isReplaced(job.getRound(), layout.version())) {
+                        return "the control group was recovered during the restore";
+                    }
+                    beginLoading(job, ask);
+                }
+            }
+            case OPENING -> {
+                if (allStepped && spoiled) {
+                    job.setState(State.FAILED).setFailure(REBUILT + ", and lacks its keys: see `lhstore status`");
+                } else if (allStepped) {
+                    job.setState(State.DONE);
+                }
+            }
+            case UNDOING, UNRECOGNIZED -> {
+                if (allStepped) {
+                    job.setState(job.getFailure().isEmpty() ? State.ABANDONED : State.FAILED);
+                }
+            }
+        }
+        if (job.getState() != State.RUNNING) {
+            // The record stays in every delta of the table, and need only say whether there were ranges.
+            List<KeyGap> first = plan.getRangesList().stream().limit(1).toList();
+            plan.clearObservers()
+                    .clearDeletions()
+                    .clearStraddling()
+                    .clearRanges()
+                    .addAllRanges(first);
+        }
+        return null;
+    }
+
+    private void beginLoading(ClusterJob.Builder job, Consumer<Question> ask) {
+        RestorePlan.Builder plan = job.getRestoreBuilder();
+        if (hearing.timestamp == 0) {
+            askForTimestamp(hearing, plan.getBackupTimestamp(), ask);
+            return;
+        }
+        plan.setTimestamp(hearing.timestamp).setPhase(plan.getUrl().isEmpty() ? Phase.OPENING : Phase.LOADING);
+        plan.getObserversList().forEach(catalog::define);
+    }
+
+    /** Applications may have stored the backup's timestamps, so this cluster must not issue those again. */
+    private static void askForTimestamp(Hearing hearing, long above, Consumer<Question> ask) {
+        if (hearing.asking) {
+            return;
+        }
+        hearing.asking = true;
+        Request.Builder advance =
+                Request.newBuilder().setAdmin(AdminRequest.newBuilder().setAdvanceOracle(above));
+        // The first is the start of all the keys' versions, which no transaction may share.
+        Request.Builder two = Request.newBuilder()
+                .setTimestamps(Request.Timestamps.newBuilder().setCount(2));
+        ask.accept(question(
+                hearing, advance, _ -> ask.accept(question(hearing, two, start -> hearing.timestamp = start + 1))));
+    }
+
+    private static Question question(Hearing hearing, Request.Builder request, LongConsumer answered) {
+        return new Question(request.build(), answer -> {
+            if (answer.getCode() == Response.Code.OK) {
+                answered.accept(answer.getTimestamp());
+            } else {
+                hearing.asking = false;
+            }
+        });
+    }
+}

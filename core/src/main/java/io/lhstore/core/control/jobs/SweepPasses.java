@@ -1,0 +1,272 @@
+package io.lhstore.core.control.jobs;
+
+import io.lhstore.core.control.retention.Horizons;
+import io.lhstore.core.runtime.PeerContext.Question;
+import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.RecoveryPlans;
+import io.lhstore.protocol.table.SweepPlans;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.ClusterJob.State;
+import io.lhstore.protocol.wire.Report;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.SweepPlan;
+import io.lhstore.protocol.wire.SweepPlan.Stage;
+import io.lhstore.protocol.wire.SweepReport;
+import io.lhstore.protocol.wire.SweepTask;
+import io.lhstore.protocol.wire.SweepTask.Action;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Begins the passes of sweeps, renews their leases, and ends them when the nodes have done all positions. A sweep has no
+ * carrier. Its lease is measured in timestamps, so no clock decides whether late work may still commit.
+ */
+public final class SweepPasses implements JobKind {
+    /** Every delta of the table carries them. */
+    private static final int MOST_RULES = 16;
+
+    static final int MOST_OTHERS = 8;
+    static final int TALLIES_LEVEL = 4;
+
+    private static final long LEASE = Timestamps.ofMillis(4000);
+    private static final int RENEWAL_MILLIS = 1000;
+    private static final int STOPPING_POLL_MILLIS = 100;
+
+    /** A rule's passes are a tenth of its time apart, up to this. */
+    private static final long LONGEST_PERIOD_MILLIS = Duration.ofDays(1).toMillis();
+
+    private final Layout layout;
+    private final ObserverCatalog catalog;
+    final Horizons horizons;
+    private final LongSupplier clock;
+    private final LongSupplier wallMillis;
+
+    /** By the jobs' rounds. */
+    private final Map<Long, Watch> watches = new HashMap<>();
+
+    private static final class Watch {
+        SweepTally tally;
+        boolean asking;
+        boolean askedWhenWhole;
+        long askedAt = Long.MIN_VALUE;
+
+        /** The oracle's answer, until the next review. */
+        long timestamp;
+
+        Watch(ClusterJob.Builder job) {
+            tally = new SweepTally(job);
+        }
+    }
+
+    public SweepPasses(
+            Layout layout, ObserverCatalog catalog, Horizons horizons, LongSupplier clock, LongSupplier wallMillis) {
+        this.layout = layout;
+        this.catalog = catalog;
+        this.horizons = horizons;
+        this.clock = clock;
+        this.wallMillis = wallMillis;
+    }
+
+    void hear(Report report) {
+        report.getGroupsList().forEach(horizons::hear);
+        for (SweepReport sweep : report.getSweepsList()) {
+            Watch watch = watches.get(sweep.getRound());
+            if (watch != null) {
+                watch.tally.hear(sweep);
+            }
+        }
+    }
+
+    @Override
+    public boolean areRivals(ClusterJob.Builder one, ClusterJob.Builder other) {
+        return SweepPlans.areRivals(one.getSweep().getTask(), other.getSweep().getTask());
+    }
+
+    @Override
+    public @Nullable String admit(ClusterJob.Builder job, List<ClusterJob.Builder> running) {
+        SweepTask task = job.getSweep().getTask();
+        job.clearProgress()
+                .setSweep(SweepPlan.newBuilder()
+                        .setTask(task.toBuilder().clearAgain())
+                        .setRecovery(recovery()));
+        boolean rule = SweepPlans.isRule(task);
+        long alike = running.stream()
+                .filter(other -> SweepPlans.isRule(other.getSweep().getTask()) == rule)
+                .count();
+        if (alike >= (rule ? MOST_RULES : MOST_OTHERS)) {
+            return rule
+                    ? "a cluster has at most " + MOST_RULES + " expiry rules"
+                    : MOST_OTHERS + " sweeps are running already: see `lhstore sweeps`";
+        }
+        String lack = missingHistory(task);
+        return lack != null ? "nothing was rewound, since " + lack : missingObserver(task);
+    }
+
+    private @Nullable String missingHistory(SweepTask task) {
+        return task.getAction() == Action.REWIND ? horizons.lack(task.getTo()) : null;
+    }
+
+    private @Nullable String missingObserver(SweepTask task) {
+        return task.getAction() == Action.BACKFILL && !catalog.has(task.getName())
+                ? "no observer is named " + task.getName()
+                : null;
+    }
+
+    private long recovery() {
+        return layout.recovery().hasLineage() ? RecoveryPlans.id(layout.recovery()) : 0;
+    }
+
+    @Override
+    public @Nullable String stop(ClusterJob.Builder job, String failure) {
+        if (job.getSweep().getTask().getAgain() && failure.isEmpty()) {
+            return "sweep " + job.getId() + " can't be stopped: it removes keys that were deleted before a recovery,"
+                    + " and that would otherwise stay on the disks, hidden";
+        } else if (job.getSweep().getStage() != Stage.STOPPING) {
+            job.setFailure(failure).getSweepBuilder().setStage(Stage.STOPPING);
+        }
+        return null;
+    }
+
+    /** It keeps its timestamp, so what was written since it began is still left alone. */
+    @Override
+    public void startOver(ClusterJob.Builder job) {
+        job.getSweepBuilder().clearPosition().clearKeysBehind().setRecovery(recovery());
+    }
+
+    @Override
+    public @Nullable String review(ClusterJob.Builder job, Consumer<Question> ask) {
+        SweepPlan plan = job.getSweep();
+        if (plan.getStage() != Stage.STOPPING && plan.getRecovery() != recovery()) {
+            watches.remove(job.getRound());
+            return "a recovery may have undone some of its work";
+        }
+        Watch watch = watches.computeIfAbsent(job.getRound(), _ -> new Watch(job));
+        long fresh = watch.timestamp;
+        watch.timestamp = 0;
+        switch (plan.getStage()) {
+            case STARTING, RESTING -> {
+                if (fresh != 0 && (plan.getStage() == Stage.STARTING || fresh >= plan.getTimestamp() + period(plan))) {
+                    begin(job, watch, fresh);
+                }
+            }
+            case SWEEPING -> carryOn(job, watch, fresh);
+            case STOPPING, UNRECOGNIZED -> {
+                if (fresh > plan.getLease()) {
+                    watch.tally.record(job);
+                    job.setState(job.getFailure().isEmpty() ? State.ABANDONED : State.FAILED);
+                }
+            }
+        }
+        if (job.getState() != State.RUNNING) {
+            watches.remove(job.getRound());
+        } else if (plan.getStage() == Stage.STOPPING) {
+            askForTimestamp(watch, STOPPING_POLL_MILLIS, ask);
+        } else if (!RecoveryPlans.isRunning(layout.recovery())) {
+            askForTimestamp(
+                    watch,
+                    watch.tally.isWhole() && job.getSweep().getStage() == Stage.SWEEPING ? 0 : RENEWAL_MILLIS,
+                    ask);
+        }
+        return null;
+    }
+
+    private static long period(SweepPlan rule) {
+        return Timestamps.ofMillis(Math.min(rule.getTask().getAfterMillis() / 10, LONGEST_PERIOD_MILLIS));
+    }
+
+    private void begin(ClusterJob.Builder job, Watch watch, long timestamp) {
+        SweepTask task = job.getSweep().getTask();
+        long writtenBefore = task.getAction() == Action.EXPIRE ? expiredBefore(task, timestamp) : timestamp;
+        if (writtenBefore == 0) {
+            return;
+        } else if (task.getAction() == Action.REWIND && task.getTo() > timestamp) {
+            stop(job, "timestamp " + task.getTo() + " is in the future: the newest is " + timestamp);
+            return;
+        } else if (task.getAction() == Action.REWIND && !horizons.areKnown()) {
+            return;
+        }
+        String lack = missingHistory(task);
+        if (lack != null) {
+            stop(job, "nothing was rewound, since " + lack);
+            return;
+        }
+        job.clearProgress()
+                .getSweepBuilder()
+                .setStage(Stage.SWEEPING)
+                .setTimestamp(timestamp)
+                .setWrittenBefore(writtenBefore)
+                .setLease(timestamp + LEASE)
+                .setTallied(layout.featureLevel() >= TALLIES_LEVEL)
+                .clearPosition()
+                .clearKeysBehind()
+                .clearLapTimestamp()
+                .clearLapWrittenBefore();
+        watch.tally = new SweepTally(job);
+    }
+
+    /** 0 while the time of day is unknown. */
+    private long expiredBefore(SweepTask rule, long timestamp) {
+        long wall = wallMillis.getAsLong();
+        // The oracle follows its own clock forward, and one wrong clock must not make every key old.
+        long millis = Math.min(Timestamps.millis(timestamp), wall) - rule.getAfterMillis();
+        return wall == 0 ? 0 : Timestamps.ofMillis(Math.max(1, millis));
+    }
+
+    /** Progress goes into the table only with a renewal, since every client fetches each change of that. */
+    private void carryOn(ClusterJob.Builder job, Watch watch, long fresh) {
+        SweepTally tally = watch.tally;
+        SweepPlan.Builder plan = job.getSweepBuilder();
+        boolean rule = SweepPlans.isRule(plan.getTask());
+        String failure = missingObserver(plan.getTask());
+        if (!tally.failure().isEmpty() && plan.getTallied()) {
+            job.setFailure(tally.failure() + ". The other buckets were rewound");
+        } else if (!tally.failure().isEmpty()) {
+            failure = tally.failure();
+        }
+        if (tally.isWhole() && rule) {
+            tally.record(job);
+            plan.setStage(Stage.RESTING);
+        } else if (tally.isWhole()) {
+            if (fresh != 0 && watch.askedWhenWhole) {
+                tally.record(job);
+                plan.setStage(Stage.RESTING).setEnded(plan.getTallied() ? fresh : 0);
+                job.setState(job.getFailure().isEmpty() ? State.DONE : State.FAILED);
+            }
+        } else if (failure != null) {
+            stop(job, failure);
+        } else if (fresh != 0) {
+            tally.record(job);
+            plan.setLease(Math.max(plan.getLease(), fresh + LEASE));
+            long due = Math.max(plan.getTimestamp(), plan.getLapTimestamp()) + period(job.getSweep());
+            long expired = rule && layout.featureLevel() >= TALLIES_LEVEL && fresh >= due
+                    ? expiredBefore(plan.getTask(), fresh)
+                    : 0;
+            if (expired != 0) {
+                plan.setLapTimestamp(fresh).setLapWrittenBefore(expired);
+            }
+        }
+    }
+
+    private void askForTimestamp(Watch watch, int everyMillis, Consumer<Question> ask) {
+        if (watch.asking || clock.getAsLong() < watch.askedAt + everyMillis) {
+            return;
+        }
+        watch.asking = true;
+        watch.askedWhenWhole = watch.tally.isWhole();
+        watch.askedAt = clock.getAsLong();
+        Request one = Request.newBuilder()
+                .setTimestamps(Request.Timestamps.newBuilder().setCount(1))
+                .build();
+        ask.accept(new Question(one, answer -> {
+            watch.asking = false;
+            watch.timestamp = answer.getCode() == Response.Code.OK ? answer.getTimestamp() : 0;
+        }));
+    }
+}

@@ -1,0 +1,67 @@
+package io.lhstore.core.control.jobs;
+
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.SweepReport;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Adds up the nodes' reports of one pass. It moves on only by a part that begins where it stands. */
+final class SweepTally {
+    private final long timestamp;
+    private final NavigableMap<Long, SweepReport.Part> ahead = new TreeMap<>(Long::compareUnsigned);
+    private final Map<Long, Long> counters = new HashMap<>();
+    private long position;
+    private long keysBehind;
+    private boolean whole;
+    private String failure = "";
+
+    SweepTally(ClusterJob.Builder job) {
+        timestamp = job.getSweep().getTimestamp();
+        position = job.getSweep().getPosition();
+        keysBehind = job.getSweep().getTallied()
+                ? job.getSweep().getKeysBehind()
+                : job.getProgress().getKeys();
+    }
+
+    void hear(SweepReport report) {
+        if (report.getTimestamp() != timestamp || whole) {
+            return;
+        }
+        counters.merge(report.getCounter(), report.getKeys(), Math::max);
+        failure = failure.isEmpty() ? report.getFailure() : failure;
+        report.getPartsList().forEach(part -> ahead.putIfAbsent(part.getFirst(), part));
+        for (SweepReport.Part part; !whole && (part = ahead.remove(position)) != null; ) {
+            keysBehind += part.getKeys();
+            whole = part.getLast() == Range.ALL.last();
+            position = part.getLast() + (whole ? 0 : 1);
+        }
+        ahead.headMap(position).clear();
+    }
+
+    boolean isWhole() {
+        return whole;
+    }
+
+    /** Empty if there is none. */
+    String failure() {
+        return failure;
+    }
+
+    /**
+     * The parts have each key once, in a dry run or with tallies. The nodes' own totals have the unfinished parts too, but
+     * lack what a node did just before it crashed.
+     */
+    void record(ClusterJob.Builder job) {
+        boolean tallied = job.getSweep().getTallied();
+        long actedOn = Math.max(
+                job.getProgress().getKeys(),
+                counters.values().stream().mapToLong(Long::longValue).sum());
+        job.getSweepBuilder().setPosition(position).setKeysBehind(tallied ? keysBehind : 0);
+        boolean exact = job.getSweep().getTask().getDryRun() || (tallied && whole && failure.isEmpty());
+        job.getProgressBuilder()
+                .setKeys(exact ? keysBehind : Math.max(actedOn, job.getSweep().getKeysBehind()));
+    }
+}

@@ -1,0 +1,91 @@
+package io.lhstore.core.control.members;
+
+import io.lhstore.protocol.wire.Vitals;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** What one window of reports says about one node's pace: its own word, and that of its peers. */
+final class Evidence {
+    /** A window with fewer answers counts as if the rest had been prompt. */
+    private static final int LEAST_ANSWERS = 6;
+
+    private static final int LEAST_RESENT = 4;
+    /** Linux's shortest time-out for a lost segment. */
+    private static final int RESEND_MILLIS = 200;
+
+    /** What it says of its peers. */
+    final List<Vitals.Lag> seen = new ArrayList<>();
+
+    int answers;
+    int stalledMillis;
+    /** By the word of all its peers, slow ones included. */
+    long allegedSquares;
+
+    private int reports;
+    private double busy;
+    private double keptWaiting;
+    private long segments;
+    private long resent;
+    private long squares;
+    private long lateMillis;
+    private long diskMillis;
+
+    void addOwn(Vitals vitals) {
+        reports++;
+        busy += vitals.getBusy();
+        keptWaiting += vitals.getKeptWaiting();
+        seen.addAll(vitals.getLagsList());
+        answers += vitals.getProbesAnswered();
+        stalledMillis += vitals.getStalledMillis();
+        segments += vitals.getSegments();
+        resent += vitals.getResentSegments();
+    }
+
+    void allege(Vitals.Lag lag) {
+        allegedSquares += lag.getSquares();
+    }
+
+    void accept(Vitals.Lag lag) {
+        squares += lag.getSquares();
+        lateMillis += lag.getMillis();
+        diskMillis += lag.getDiskMillis();
+    }
+
+    double busy() {
+        return busy / Math.max(1, reports);
+    }
+
+    /** The share of the time in which its thread had a processor. */
+    double running() {
+        return (busy - keptWaiting) / Math.max(1, reports);
+    }
+
+    /** In milliseconds, as the root of the mean square, so that rare long waits count as the tail feels them. */
+    double lateness() {
+        return Math.max(Math.sqrt((double) squares / Math.max(LEAST_ANSWERS, answers)), lossMillis());
+    }
+
+    /** The same for its clients, each of whom waits for a time-out when a segment is lost. */
+    double lossMillis() {
+        return resent < LEAST_RESENT ? 0 : RESEND_MILLIS * Math.sqrt((double) resent / Math.max(resent, segments));
+    }
+
+    boolean blamesDisk() {
+        return 2 * diskMillis > lateMillis && lossMillis() < lateness();
+    }
+
+    @Override
+    public String toString() {
+        return String.format(
+                Locale.ROOT,
+                "%.1f ms late (%d answers, %.0f%% busy, %.0f%% running, disk %d ms, stalled %d ms, %d resent)",
+                lateness(),
+                answers,
+                100 * busy(),
+                100 * running(),
+                diskMillis,
+                stalledMillis,
+                resent);
+    }
+}

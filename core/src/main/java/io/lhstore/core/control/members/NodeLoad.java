@@ -1,0 +1,157 @@
+package io.lhstore.core.control.members;
+
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.wire.Impairment;
+import io.lhstore.protocol.wire.Member;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A member as the controller sees it: what it last reported, and its load once every ordered move has finished. */
+public final class NodeLoad {
+    public static final Comparator<NodeLoad> FITTEST_FIRST =
+            Comparator.comparing((NodeLoad host) -> !host.live).thenComparing(host -> !host.fit());
+
+    public final int id;
+    public Member member;
+
+    long heardAt;
+    public boolean live;
+
+    /** 0 until it has reported to this controller, which holds the view barrier shut. */
+    public long oldestView;
+
+    /** When it was last heard from with a disk that could take writes. */
+    long soundAt;
+
+    /** By its own word. */
+    Impairment diskTrouble = Impairment.UNIMPAIRED;
+    /** By the word of its peers. */
+    Impairment slowness = Impairment.UNIMPAIRED;
+
+    /** It is late and saturated, and leads little until it is clear whether that helps. */
+    public boolean overloaded;
+    /** It has been slow for so long that its replicas should be elsewhere. */
+    boolean staysSlow;
+    /** Its process has only just started. */
+    boolean warming;
+    /** It would put a hand-over off, which would hold up that bucket's split and all after it. */
+    public boolean settling;
+
+    public final Headroom headroom = new Headroom(this);
+    final Absences absences;
+    /** Its zone is waited for until then. */
+    long zoneAwaitedUntil = Long.MIN_VALUE;
+
+    /** Why its repair is put off, or null. */
+    public @Nullable String reprieve;
+
+    boolean diskTight;
+    /** A move to it got stuck, so it is not tried again before this time. */
+    long shunnedUntil;
+
+    public boolean shunned;
+    /** Its index in the {@link io.lhstore.core.control.placement.Ring}, or -1. */
+    public int seat = -1;
+
+    public final IntArrayList buckets = new IntArrayList();
+    public long bytes;
+    /** The fraction of the hash space that it stores. Sums of powers of two, so exact. */
+    public double share;
+
+    public int leaders;
+    public double leaderShare;
+    public int movesIn;
+    public int movesOut;
+    /** The hand-overs from it that have been ordered and not yet reported. */
+    public int handingOver;
+
+    NodeLoad(Member member, Settings settings) {
+        this.id = member.getId();
+        this.member = member;
+        absences = new Absences(settings, member.getImpairment() == Impairment.FLAPPING);
+        switch (member.getImpairment()) {
+            case DISK_FULL, DISK_STUCK -> diskTrouble = member.getImpairment();
+            case SLOW_CPU, SLOW_DISK, SLOW_NETWORK -> slowness = member.getImpairment();
+            case UNIMPAIRED, FLAPPING, UNRECOGNIZED -> {}
+        }
+        staysSlow = isSlow() && member.getLost();
+    }
+
+    public void shun(long until) {
+        shunned = true;
+        shunnedUntil = until;
+    }
+
+    /** The gravest that it has. */
+    Impairment impairment() {
+        if (diskTrouble != Impairment.UNIMPAIRED) {
+            return diskTrouble;
+        }
+        return absences.isFlapping() ? Impairment.FLAPPING : slowness;
+    }
+
+    /** Whether it should lead anything. */
+    public boolean fit() {
+        return live && impairment() == Impairment.UNIMPAIRED;
+    }
+
+    public boolean isSlow() {
+        return slowness != Impairment.UNIMPAIRED;
+    }
+
+    /** Whether it leads what the table gives it. A node that is only slow does. */
+    public boolean obeysTable() {
+        return live && impairment() == slowness;
+    }
+
+    public boolean welcoming() {
+        return fit() && !shunned;
+    }
+
+    public boolean removed() {
+        return member.getState() == Member.State.REMOVED;
+    }
+
+    /** Being emptied, or given up, by an operator. */
+    public boolean retired() {
+        return removed() || member.getLeaving() || member.getState() == Member.State.DRAINING;
+    }
+
+    /** Whether bucket replicas may stay here. */
+    public boolean keepsBuckets() {
+        return member.getRole() == Member.Role.ANY && !retired() && !member.getLost();
+    }
+
+    public boolean takesBuckets() {
+        return keepsBuckets() && live && diskTrouble == Impairment.UNIMPAIRED && !diskTight && !absences.isFlapping();
+    }
+
+    public boolean sharesMachine(NodeLoad other) {
+        return member.getMachine().equals(other.member.getMachine());
+    }
+
+    public boolean sharesZone(NodeLoad other) {
+        return member.getZone().equals(other.member.getZone());
+    }
+
+    public static List<Integer> ids(List<NodeLoad> hosts) {
+        return hosts.stream().map(host -> host.id).toList();
+    }
+
+    public static List<NodeLoad> without(List<NodeLoad> hosts, NodeLoad unwanted) {
+        List<NodeLoad> rest = new ArrayList<>(hosts);
+        rest.remove(unwanted);
+        return rest;
+    }
+
+    public static boolean allStaying(List<NodeLoad> hosts) {
+        return hosts.stream().allMatch(host -> host.live && host.keepsBuckets());
+    }
+
+    public static boolean majorityLive(List<NodeLoad> hosts) {
+        return 2 * hosts.stream().filter(host -> host.live).count() > hosts.size();
+    }
+}

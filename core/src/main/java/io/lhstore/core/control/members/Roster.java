@@ -1,0 +1,262 @@
+package io.lhstore.core.control.members;
+
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.table.FeatureLevel;
+import io.lhstore.protocol.wire.Impairment;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.Report;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The members: joins, liveness, and the oldest view among them. */
+public final class Roster {
+    private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
+
+    private final List<NodeLoad> hosts = new ArrayList<>();
+    private final Map<String, NodeLoad> byAddress = new HashMap<>();
+    private final Map<Integer, Member> changed = new TreeMap<>();
+    private final long downMillis;
+    private final long repairMillis;
+    private final Settings settings;
+    private long oldestView;
+
+    /** The controller's time starts at 0, and every member that the table calls up gets the benefit of the doubt. */
+    public Roster(Collection<Member> members, Settings settings) {
+        this.settings = settings;
+        downMillis = settings.get(Setting.DOWN_MILLIS);
+        repairMillis = settings.get(Setting.REPAIR_MILLIS);
+        for (Member member : members) {
+            boolean lostInSilence = member.getLost() && member.getImpairment() == Impairment.UNIMPAIRED;
+            long silence = member.getState() == Member.State.DOWN || lostInSilence ? downMillis : 0;
+            NodeLoad host = add(member);
+            host.heardAt = -silence;
+            host.soundAt = -(member.getLost() ? downMillis + repairMillis : silence);
+        }
+        for (NodeLoad host : hosts) {
+            host.live = -host.heardAt < downMillis && !host.removed();
+        }
+    }
+
+    private NodeLoad add(Member member) {
+        NodeLoad host = new NodeLoad(member, settings);
+        hosts.add(host);
+        if (!host.removed()) {
+            byAddress.put(member.getAddress(), host);
+        }
+        return host;
+    }
+
+    /** In the order of their ids, removed ones included. */
+    public List<NodeLoad> all() {
+        return hosts;
+    }
+
+    public @Nullable NodeLoad find(int id) {
+        return id >= 1 && id <= hosts.size() ? hosts.get(id - 1) : null;
+    }
+
+    public NodeLoad get(int id) {
+        return hosts.get(id - 1);
+    }
+
+    public List<NodeLoad> get(List<Integer> ids) {
+        List<NodeLoad> found = new ArrayList<>(ids.size());
+        for (int id : ids) {
+            found.add(get(id));
+        }
+        return found;
+    }
+
+    /** Returns whether the report comes from a member that knows its id. */
+    public boolean hear(Report report, long now) {
+        Member sender = report.getMember();
+        NodeLoad host = byAddress.get(sender.getAddress());
+        if (host == null && sender.getId() == 0 && !sender.getAddress().isEmpty()) {
+            host = add(sender.toBuilder().setId(hosts.size() + 1).clearState().build());
+            host.heardAt = now;
+            host.soundAt = now;
+            edit(host, host.member);
+        }
+        if (host == null || host.id != sender.getId()) {
+            return false;
+        }
+        host.absences.heard(now - host.heardAt, now);
+        host.heardAt = now;
+        host.oldestView = report.getOldestView();
+        host.settling = report.getVitals().getSettling();
+        host.warming = report.getVitals().getWarming();
+        host.headroom.hear(report.getVitals(), settings.get(Setting.REPORT_MILLIS));
+        host.diskTight = report.getVitals().getDiskTight();
+        host.diskTrouble = diskTrouble(report);
+        if (host.diskTrouble == Impairment.UNIMPAIRED) {
+            host.soundAt = now;
+        }
+        Member described = host.member.toBuilder()
+                .setMachine(sender.getMachine())
+                .setZone(sender.getZone())
+                .setFeatureLevel(sender.getFeatureLevel())
+                .setRelease(sender.getRelease())
+                .setRoleValue(sender.getRoleValue())
+                .build();
+        if (!described.equals(host.member)) {
+            edit(host, described);
+        }
+        return true;
+    }
+
+    private static Impairment diskTrouble(Report report) {
+        if (report.getDiskFull()) {
+            return Impairment.DISK_FULL;
+        }
+        return report.getVitals().getDiskStuck() ? Impairment.DISK_STUCK : Impairment.UNIMPAIRED;
+    }
+
+    /** Nodes below feature level 2 would not follow these, and would hand groups back. */
+    public void publishImpairments() {
+        for (NodeLoad host : hosts) {
+            if (host.impairment() != host.member.getImpairment() && !host.removed()) {
+                edit(
+                        host,
+                        host.member.toBuilder().setImpairment(host.impairment()).build());
+            }
+        }
+    }
+
+    public void review(long now, boolean maintenance) {
+        oldestView = Long.MAX_VALUE;
+        Predicate<NodeLoad> absent = host -> host.absences.counts(now - host.heardAt);
+        Set<String> absentZones = zonesMostly(absent);
+        Set<String> darkZones = zonesMostly(host -> now - host.heardAt >= downMillis);
+        for (NodeLoad host : hosts) {
+            long silence = now - host.heardAt;
+            host.live = silence < downMillis && !host.removed();
+            host.shunned = now < host.shunnedUntil;
+            if (absent.test(host) && absentZones.contains(host.member.getZone())) {
+                host.absences.shareWithZone();
+                // One of them is the first to count as down.
+                host.zoneAwaitedUntil = Math.max(host.zoneAwaitedUntil, now);
+            }
+            if (darkZones.contains(host.member.getZone())) {
+                // The nodes of a zone don't all come back at once.
+                host.zoneAwaitedUntil = now + repairMillis;
+            }
+            boolean overdue = host.staysSlow
+                    || now - host.soundAt + host.absences.heldAgainstMillis() >= downMillis + repairMillis;
+            host.reprieve = overdue ? reprieve(host, now, maintenance) : null;
+            boolean lost = overdue && host.reprieve == null;
+            if (lost != host.member.getLost() && !host.removed()) {
+                edit(host, host.member.toBuilder().setLost(lost).build());
+            }
+            if (host.live) {
+                oldestView = Math.min(oldestView, host.oldestView);
+            }
+            if (!host.retired()) {
+                setState(host, host.live ? Member.State.UP : Member.State.DOWN);
+            } else if (host.member.getLeaving() && !host.removed()) {
+                setState(host, host.live ? Member.State.DRAINING : Member.State.DOWN);
+            }
+        }
+    }
+
+    private @Nullable String reprieve(NodeLoad host, long now, boolean maintenance) {
+        if (maintenance) {
+            return "maintenance is on";
+        }
+        return !host.live
+                        && !host.member.getLost()
+                        && now <= host.zoneAwaitedUntil
+                        && now - host.heardAt < settings.get(Setting.ZONE_REPAIR_MILLIS)
+                ? "most of zone " + host.member.getZone() + " is down, and is waited for"
+                : null;
+    }
+
+    /** The zones that have lost several nodes, and most of those that they have. */
+    private Set<String> zonesMostly(Predicate<NodeLoad> silent) {
+        List<NodeLoad> staying = hosts.stream().filter(host -> !host.retired()).toList();
+        if (staying.stream().filter(silent).count() < 2) {
+            return Set.of();
+        }
+        Map<String, List<NodeLoad>> zones =
+                staying.stream().collect(Collectors.groupingBy(host -> host.member.getZone()));
+        boolean several = zones.size() > 1;
+        zones.values().removeIf(zone -> zone.stream().filter(silent).count() <= Math.max(1, zone.size() / 2));
+        return several ? zones.keySet() : Set.of();
+    }
+
+    /** No live node routes, or has a forwarded request in flight, under an older table than this. */
+    public long oldestView() {
+        return oldestView;
+    }
+
+    /** What every member supports. One that is up counts only once it has said so, since it may have been downgraded. */
+    public int featureLevel() {
+        return oldestView == 0
+                ? 1
+                : commonLevel(hosts.stream().filter(host -> !host.removed()).map(host -> host.member));
+    }
+
+    public static int commonLevel(Stream<Member> members) {
+        return FeatureLevel.of(members.mapToInt(Member::getFeatureLevel).min().orElse(0));
+    }
+
+    public void setState(NodeLoad host, Member.State state) {
+        if (host.member.getState() != state) {
+            edit(host, host.member.toBuilder().setState(state).build());
+            if (host.removed()) {
+                byAddress.remove(host.member.getAddress());
+            }
+        }
+    }
+
+    /** Removes it although groups may still name it. They are repaired, and its address is free for a new node. */
+    public void giveUp(NodeLoad host) {
+        if (!host.removed()) {
+            byAddress.remove(host.member.getAddress());
+            host.live = false;
+            edit(
+                    host,
+                    host.member.toBuilder()
+                            .setState(Member.State.REMOVED)
+                            .setLost(true)
+                            .build());
+        }
+    }
+
+    public void setLeaving(NodeLoad host) {
+        edit(host, host.member.toBuilder().setLeaving(true).build());
+    }
+
+    private void edit(NodeLoad host, Member member) {
+        LOG.info("Node {} at {} is {}", host.id, member.getAddress(), describe(member));
+        host.member = member;
+        changed.put(host.id, member);
+    }
+
+    private static String describe(Member member) {
+        return member.getState()
+                + (member.getImpairment() == Impairment.UNIMPAIRED ? "" : ", " + member.getImpairment())
+                + (member.getLost() ? ", and its replicas are rebuilt elsewhere" : "");
+    }
+
+    public boolean hasChanges() {
+        return !changed.isEmpty();
+    }
+
+    public List<Member> takeChanges() {
+        List<Member> changes = List.copyOf(changed.values());
+        changed.clear();
+        return changes;
+    }
+}

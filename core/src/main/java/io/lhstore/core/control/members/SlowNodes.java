@@ -1,0 +1,266 @@
+package io.lhstore.core.control.members;
+
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.wire.Impairment;
+import io.lhstore.protocol.wire.Vitals;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the nodes that answer their peers much later than the others do. Time is cut into windows. A bad window counts
+ * against a node and a good one counts a little for it, so one pause does no harm, and slowness that comes and goes still
+ * adds up.
+ *
+ * <p>A node that may only have too much to do is first relieved of most of its leaders. One that is late for any other
+ * reason, or in spite of that, is set aside: it leads nothing. If it is still late after a long time, it is replaced.
+ */
+public final class SlowNodes {
+    private static final Logger LOG = LoggerFactory.getLogger(SlowNodes.class);
+    private static final int REPORTS_PER_WINDOW = 2;
+
+    private static final int TIMES_THE_MEDIAN = 4;
+    /** A window at twice the limit adds this much to a node's score, and one within the limit takes 1 away. */
+    private static final int BAD_WINDOW = 3;
+
+    private static final int SLOW_SCORE = 4 * BAD_WINDOW;
+    /** Load can explain the lateness of a node that is this busy, unless the usual node is not even a third as busy. */
+    private static final double SATURATED = 0.75;
+    /** Up to this many times the limit, a saturated node's lateness may be only the queue that it keeps under overload. */
+    private static final int QUEUE_LIMITS = 4;
+    /** A node that leads less of what it holds has little left to hand over. */
+    private static final double FEW_LEADERS = 0.125;
+    /** Of the usual node's processor time. One that is always busy and gets less is starved, and less work won't cure it. */
+    private static final double STARVED = 0.7;
+    /** The longest that a relieved node may take over its hand-overs. It is judged only after them. */
+    private static final int WINDOWS_FOR_RELIEF = 7;
+
+    private static final int MOST_DOUBLINGS = 6;
+    /** A slow node gets this many times the grace period of a silent one, since its replicas still count. */
+    private static final int GRACE_PERIODS = 10;
+
+    private static final int NODES_PER_REPLACEMENT = 20;
+
+    /** What is known of one node. */
+    private static final class Case {
+        final NodeLoad host;
+        Evidence window = new Evidence();
+        int score;
+        long relievedAt;
+        boolean handingOver;
+        long setAsideAt;
+        /** When it last had the score of a slow node. */
+        long slowAt;
+        /** How often it has been slow again soon after it was trusted. */
+        int relapses = -1;
+
+        Case(NodeLoad host, long now) {
+            this.host = host;
+            slowAt = now;
+        }
+
+        double lateness() {
+            return window.lateness();
+        }
+
+        @Override
+        public String toString() {
+            return "node " + host.id + " " + window;
+        }
+    }
+
+    private final Roster roster;
+    private final long windowMillis;
+    private final long floorMillis;
+    private final long probationMillis;
+    private final long replaceMillis;
+    private final Map<Integer, Case> cases = new TreeMap<>();
+    private long windowEnd;
+    private long now;
+
+    public SlowNodes(Roster roster, Settings settings) {
+        this.roster = roster;
+        windowMillis = REPORTS_PER_WINDOW * settings.get(Setting.REPORT_MILLIS);
+        floorMillis = settings.get(Setting.SLOW_MILLIS);
+        probationMillis = settings.get(Setting.PROBATION_MILLIS);
+        replaceMillis = GRACE_PERIODS * settings.get(Setting.REPAIR_MILLIS);
+        roster.all().forEach(this::caseOf);
+    }
+
+    public void hear(NodeLoad host, Vitals vitals) {
+        caseOf(host).window.addOwn(vitals);
+    }
+
+    public void review(long nowMillis) {
+        now = nowMillis;
+        if (now < windowEnd) {
+            return;
+        }
+        windowEnd = now + windowMillis;
+        List<Case> heard = cases.values().stream()
+                .filter(node -> node.window.answers > 0 && !node.host.warming)
+                .toList();
+        if (floorMillis > 0 && !heard.isEmpty()) {
+            weighTestimony(heard);
+            judge(heard);
+        }
+        for (Case node : cases.values()) {
+            if (now - node.slowAt > probation(node)) {
+                trust(node);
+            }
+            node.host.overloaded &= now - node.relievedAt <= probationMillis / 4;
+            node.window = new Evidence();
+        }
+    }
+
+    /** To a slow node all others seem slow, so the word of those that look much worse than is usual does not count. */
+    private void weighTestimony(List<Case> heard) {
+        cases.values().forEach(witness -> testify(witness, Evidence::allege));
+        double usual = median(heard, node -> node.window.allegedSquares);
+        cases.values().stream()
+                .filter(witness -> !witness.host.isSlow()
+                        && witness.window.allegedSquares <= 1.5 * usual + floorMillis * floorMillis)
+                .forEach(witness -> testify(witness, Evidence::accept));
+    }
+
+    private void testify(Case witness, BiConsumer<Evidence, Vitals.Lag> testimony) {
+        for (Vitals.Lag lag : witness.window.seen) {
+            Case accused = cases.get(lag.getNode());
+            if (accused != null) {
+                testimony.accept(accused.window, lag);
+            }
+        }
+    }
+
+    private void judge(List<Case> heard) {
+        LOG.debug("Lateness in ms: {}", heard);
+        double limit = Math.max((double) floorMillis, TIMES_THE_MEDIAN * median(heard, Case::lateness));
+        boolean loaded = median(heard, node -> node.window.busy()) > SATURATED / 3;
+        double starved = STARVED * median(heard, node -> node.window.running());
+        // Where many are short of time, the others could not take over from the worst.
+        boolean hopeless = heard.stream().filter(this::isStalled).count() > mostOf(heard.size());
+        for (Case node : heard.stream()
+                .sorted(Comparator.comparingDouble(Case::lateness).reversed())
+                .toList()) {
+            if (node.handingOver) {
+                node.handingOver =
+                        node.host.handingOver > 0 && now - node.relievedAt < WINDOWS_FOR_RELIEF * windowMillis;
+                continue;
+            }
+            boolean swamped = loaded && node.window.busy() > SATURATED && node.window.running() >= starved;
+            // The balancer takes leaders off it, as fast as others have room.
+            boolean bottleneck = swamped
+                    && node.lateness() <= QUEUE_LIMITS * limit
+                    && node.host.leaderShare > FEW_LEADERS * node.host.share;
+            int points = (hopeless || bottleneck) && !node.host.isSlow() ? -1 : points(node, limit, swamped);
+            node.score = Math.clamp(node.score + points, 0, SLOW_SCORE);
+            if (node.score < SLOW_SCORE) {
+                continue;
+            }
+            if (node.host.isSlow()) {
+                keepAside(node);
+            } else if (swamped && !node.host.overloaded && node.host.leaders > 0) {
+                relieve(node);
+            } else if (findPlace()) {
+                setAside(node);
+            }
+        }
+    }
+
+    /** Only so many are set aside. One that has been keeping up gives its place to one that is slow now. */
+    private boolean findPlace() {
+        if (count(NodeLoad::isSlow) < mostOf(count(_ -> true))) {
+            return true;
+        }
+        Optional<Case> recovered = cases.values().stream()
+                .filter(node -> node.host.live && node.host.isSlow() && node.score <= SLOW_SCORE / 2)
+                .filter(node -> now - node.slowAt > probation(node) / 4)
+                .findFirst();
+        recovered.ifPresent(SlowNodes::trust);
+        return recovered.isPresent();
+    }
+
+    private static void trust(Case node) {
+        node.host.slowness = Impairment.UNIMPAIRED;
+        node.host.staysSlow = false;
+    }
+
+    /** Well under half, so that the usual node is a sound one and can take over. */
+    private static long mostOf(long nodes) {
+        return Math.max(1, 2 * nodes / 5);
+    }
+
+    private boolean isStalled(Case node) {
+        return node.window.stalledMillis > windowMillis / 8;
+    }
+
+    private int points(Case node, double limit, boolean swamped) {
+        if (node.lateness() <= limit) {
+            return -1;
+        }
+        // No single pause counts for much in the stalled time, so two such windows are proof enough. But the long
+        // turns of a sound node in a burst of work count as stalls too.
+        if (node.window.stalledMillis > windowMillis / 3 && (!swamped || node.lateness() > 4 * limit)) {
+            return SLOW_SCORE / 2;
+        }
+        return node.lateness() > 2 * limit || node.window.lossMillis() > limit ? BAD_WINDOW : 1;
+    }
+
+    private void relieve(Case node) {
+        LOG.info("Node {} is overloaded, and gives up most of its leaders: {}", node.host.id, node.window);
+        node.host.overloaded = true;
+        node.relievedAt = now;
+        node.handingOver = true;
+        node.score = 0;
+    }
+
+    private void setAside(Case node) {
+        LOG.info("Node {} is set aside as slow: {}", node.host.id, node.window);
+        boolean soon = now - node.slowAt < 4 * probation(node);
+        node.relapses = soon ? Math.min(node.relapses + 1, MOST_DOUBLINGS) : 0;
+        node.host.slowness = cause(node);
+        node.setAsideAt = now;
+        node.slowAt = now;
+    }
+
+    private void keepAside(Case node) {
+        node.slowAt = now;
+        // An emptied node stays marked, and must not stand in the next one's way.
+        node.host.staysSlow |= now - node.setAsideAt > replaceMillis
+                && count(host -> host.staysSlow && !host.buckets.isEmpty()) <= count(_ -> true) / NODES_PER_REPLACEMENT;
+    }
+
+    private Impairment cause(Case node) {
+        if (isStalled(node)) {
+            return Impairment.SLOW_CPU;
+        }
+        return node.window.blamesDisk() ? Impairment.SLOW_DISK : Impairment.SLOW_NETWORK;
+    }
+
+    /** A node may keep up only because it leads nothing, so each relapse doubles the time until it is tried again. */
+    private long probation(Case node) {
+        return probationMillis << Math.max(0, node.relapses);
+    }
+
+    private long count(Predicate<NodeLoad> test) {
+        return roster.all().stream()
+                .filter(host -> host.live && test.test(host))
+                .count();
+    }
+
+    private static double median(List<Case> nodes, ToDoubleFunction<Case> measure) {
+        return nodes.stream().mapToDouble(measure).sorted().toArray()[(nodes.size() - 1) / 2];
+    }
+
+    private Case caseOf(NodeLoad host) {
+        return cases.computeIfAbsent(host.id, _ -> new Case(host, now));
+    }
+}

@@ -1,0 +1,198 @@
+package io.lhstore.core.control.placement;
+
+import io.lhstore.core.control.members.NodeLoad;
+import io.lhstore.protocol.wire.Placement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which replica leads each bucket. A node that is short of time gives leaders to those with headroom, and a slow one gives
+ * up all. Idle nodes get even shares, by the number of buckets and by the share of the hash space: the two
+ * differ because a bucket that has not split yet is twice as busy as one that has.
+ *
+ * <p>Every hand-over is a target in the table, behind the view barrier, so none costs a request a third forward.
+ */
+public final class LeaderBalancer {
+    /** Of the mean share. A node that is busy even with this has another reason, such as one hot bucket. */
+    private static final double LEAST_SHARE = 0.25;
+    /** A node with much more would be swamped whenever its processor faltered. */
+    private static final double MOST_SHARE = 1.5;
+
+    /** Of a node's leaders. Takers may put hand-overs off, and the giver must not go on shedding because it is still busy. */
+    private static final double MOST_PENDING = 0.1;
+
+    private static final int SAMPLE = 64;
+    private static final int HANDOVERS_PER_NODE = 2;
+    /** Every node and client is sent each changed entry twice. */
+    private static final int HANDOVERS_PER_PASS = 128;
+
+    private static final int EVACUATION_SAMPLE = 2048;
+    /** Below this, a gain is a rounding error, and its reverse could look like a gain too. */
+    private static final double LEAST_GAIN = 1e-9;
+
+    /** For a new leader. */
+    static final Comparator<NodeLoad> LEAST_LOADED_FIRST = NodeLoad.FITTEST_FIRST
+            .thenComparing(host -> host.overloaded || host.settling)
+            .thenComparingDouble(host -> host.headroom.pressure())
+            .thenComparingDouble(host -> host.leaderShare);
+
+    private record HandOver(Placement placement, NodeLoad taker) {}
+
+    private final Plan plan;
+    private final Ring ring;
+    private final Placer placer;
+    private final Splitter splitter;
+    private final double tolerance;
+    private double meanCount;
+    private double meanShare;
+
+    public LeaderBalancer(Plan plan, Ring ring, Placer placer, Splitter splitter, double tolerance) {
+        this.plan = plan;
+        this.ring = ring;
+        this.placer = placer;
+        this.splitter = splitter;
+        this.tolerance = tolerance;
+    }
+
+    /** Takes all leaders off the slow nodes, and as many off the overloaded ones as others have room for, at once. */
+    public void evacuate(List<NodeLoad> hosts) {
+        for (NodeLoad giver : hosts) {
+            double kept =
+                    giver.isSlow() ? 0 : LEAST_SHARE / Math.max(1, ring.hosts().size());
+            if (!giver.live || !(giver.isSlow() || giver.overloaded) || giver.leaderShare <= kept) {
+                continue;
+            }
+            for (Placement placement : placer.sample(giver, EVACUATION_SAMPLE)) {
+                if (giver.leaderShare > kept && placement.getReplicas(0) == giver.id && plan.settled(placement)) {
+                    plan.hosts(placement).stream()
+                            .filter(host -> host.fit() && (giver.isSlow() || hasRoom(host, placement)))
+                            .min(LEAST_LOADED_FIRST)
+                            .ifPresent(taker -> order(giver, new HandOver(placement, taker)));
+                }
+            }
+        }
+    }
+
+    private static boolean hasRoom(NodeLoad taker, Placement placement) {
+        return !taker.overloaded && taker.headroom.hasRoomFor(Plan.share(placement));
+    }
+
+    public void order(List<NodeLoad> live) {
+        meanCount = live.stream().mapToInt(host -> host.leaders).average().orElse(0);
+        meanShare =
+                live.stream().mapToDouble(host -> host.leaderShare).average().orElse(0);
+        if (meanCount == 0) {
+            return;
+        }
+        int left = HANDOVERS_PER_PASS;
+        for (NodeLoad giver : live.stream()
+                .sorted(Comparator.comparingDouble(host -> -host.headroom.pressure()))
+                .toList()) {
+            for (int given = 0; given < HANDOVERS_PER_NODE && left > 0; given++, left--) {
+                HandOver next = forHeadroom(giver);
+                next = next != null ? next : forEvenness(giver);
+                if (next == null) {
+                    break;
+                }
+                order(giver, next);
+            }
+        }
+    }
+
+    /** Buckets that have been in place for longer go first, so a hot one is not passed on and on. */
+    private @Nullable HandOver forHeadroom(NodeLoad giver) {
+        if (!giver.headroom.isShort()
+                || giver.handingOver > giver.leaders * MOST_PENDING
+                || !anyNear(giver, host -> canHelp(host, giver, 0))) {
+            return null;
+        }
+        List<HandOver> possible = new ArrayList<>();
+        for (Placement placement : movable(giver)) {
+            double share = Plan.share(placement);
+            if (giver.leaderShare - share >= LEAST_SHARE * meanShare) {
+                plan.hosts(placement).stream()
+                        .filter(host -> canHelp(host, giver, share))
+                        .forEach(taker -> possible.add(new HandOver(placement, taker)));
+            }
+        }
+        return possible.stream()
+                .sorted(Comparator.comparingLong(handOver -> handOver.placement.getVersion()))
+                .limit((possible.size() + 1) / 2)
+                .min(Comparator.comparing(HandOver::taker, LEAST_LOADED_FIRST))
+                .orElse(null);
+    }
+
+    private boolean canHelp(NodeLoad taker, NodeLoad giver, double share) {
+        return isWilling(taker)
+                && (taker.headroom.hasRoomFor(share) || taker.headroom.canRescue(giver.headroom, share))
+                && taker.leaderShare + share <= MOST_SHARE * meanShare;
+    }
+
+    /** Not of what a slow node has lent, which will soon go back or move for good. */
+    private @Nullable HandOver forEvenness(NodeLoad giver) {
+        if (anyNear(giver, host -> host.live && host.isSlow())
+                || !anyNear(giver, host -> isIdle(host, 0) && (over(giver) || under(host)))) {
+            return null;
+        }
+        HandOver best = null;
+        double bestGain = LEAST_GAIN;
+        for (Placement placement : movable(giver)) {
+            for (NodeLoad taker : plan.hosts(placement)) {
+                double gain = gain(giver, taker, placement);
+                if (gain > bestGain && isIdle(taker, Plan.share(placement)) && (over(giver) || under(taker))) {
+                    best = new HandOver(placement, taker);
+                    bestGain = gain;
+                }
+            }
+        }
+        return best;
+    }
+
+    private static boolean isIdle(NodeLoad taker, double share) {
+        return isWilling(taker) && taker.headroom.staysIdleWith(share);
+    }
+
+    private static boolean isWilling(NodeLoad taker) {
+        return taker.fit() && !taker.overloaded && !taker.settling;
+    }
+
+    private boolean over(NodeLoad host) {
+        return Math.max(host.leaders / meanCount, host.leaderShare / meanShare) > 1 + tolerance;
+    }
+
+    private boolean under(NodeLoad host) {
+        return Math.min(host.leaders / meanCount, host.leaderShare / meanShare) < 1 - tolerance;
+    }
+
+    /** Half of the fall in the sum of the squares of both measures. */
+    private double gain(NodeLoad giver, NodeLoad taker, Placement placement) {
+        double share = Plan.share(placement);
+        return (giver.leaders - taker.leaders - 1) / (meanCount * meanCount)
+                + share * (giver.leaderShare - taker.leaderShare - share) / (meanShare * meanShare);
+    }
+
+    private boolean anyNear(NodeLoad host, Predicate<NodeLoad> test) {
+        return ring.near(host).stream().anyMatch(test);
+    }
+
+    private List<Placement> movable(NodeLoad giver) {
+        List<Placement> sample = placer.sample(giver, SAMPLE);
+        sample.removeIf(placement -> placement.getReplicas(0) != giver.id
+                || !splitter.leavesAlone(placement)
+                || !NodeLoad.allStaying(plan.hosts(placement)));
+        return sample;
+    }
+
+    /** As a target: routing to the taker before it leads would cost a forward there and one back. */
+    private void order(NodeLoad giver, HandOver handOver) {
+        double share = Plan.share(handOver.placement);
+        giver.headroom.expect(-share);
+        handOver.taker.headroom.expect(share);
+        List<NodeLoad> target = NodeLoad.without(plan.hosts(handOver.placement), handOver.taker);
+        target.addFirst(handOver.taker);
+        plan.move(handOver.placement, target);
+    }
+}

@@ -1,0 +1,142 @@
+package io.lhstore.core.control.placement;
+
+import io.lhstore.core.control.members.NodeLoad;
+import io.lhstore.protocol.wire.Placement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Judges sets of replicas, and finds hosts to complete them. */
+public final class Placer {
+    // Each kind of flaw outweighs any number of the next.
+    private static final int ZONE_MAJORITY = 1 << 24;
+    static final int SAME_MACHINE = 1 << 16;
+    private static final int SAME_ZONE = 1 << 8;
+    private static final int TOO_FAR = 1;
+
+    /** An empty bucket still draws requests, so it weighs this much of a full one. */
+    private static final double EMPTY_WEIGHT = 1.0 / 16;
+
+    private final Plan plan;
+    private final Ring ring;
+    private final RandomGenerator random;
+    private final int movesPerNode;
+
+    public Placer(Plan plan, Ring ring, int movesPerNode, RandomGenerator random) {
+        this.plan = plan;
+        this.ring = ring;
+        this.random = random;
+        this.movesPerNode = movesPerNode;
+    }
+
+    double load(NodeLoad host) {
+        return weigh(host.bytes, host.share);
+    }
+
+    double weight(Placement placement) {
+        return weigh(plan.bytes(placement.getGroup()), Plan.share(placement));
+    }
+
+    private double weigh(long bytes, double share) {
+        return bytes + share * plan.image() * plan.parameters().getBucketBytes() * EMPTY_WEIGHT;
+    }
+
+    boolean canReceive(NodeLoad host) {
+        return host.takesBuckets() && host.movesIn < movesPerNode && !host.shunned;
+    }
+
+    boolean canSend(List<NodeLoad> holders) {
+        return Plan.sender(holders).movesOut < movesPerNode;
+    }
+
+    /** How badly a host goes with the other replicas of a bucket. */
+    int flaws(NodeLoad host, List<NodeLoad> others, int reach) {
+        int flaws = 0;
+        int inItsZone = 0;
+        for (NodeLoad other : others) {
+            flaws += host.sharesMachine(other) ? SAME_MACHINE : 0;
+            inItsZone += host.sharesZone(other) ? 1 : 0;
+            flaws += ring.distance(host, other) > reach ? TOO_FAR : 0;
+        }
+        return flaws + zoneFlaws(inItsZone, plan.parameters().getReplicas());
+    }
+
+    /** Of a replica that has so many others in its zone. */
+    static int zoneFlaws(int others, int replicas) {
+        return others * SAME_ZONE + (others >= replicas / 2 ? ZONE_MAJORITY : 0);
+    }
+
+    int flaws(List<NodeLoad> hosts, int reach) {
+        int flaws = 0;
+        for (int count = 1; count < hosts.size(); count++) {
+            flaws += flaws(hosts.get(count), hosts.subList(0, count), reach);
+        }
+        return flaws;
+    }
+
+    /** The host with the fewest flaws, then one that can receive at once, then the emptiest. */
+    @Nullable
+    NodeLoad companion(List<NodeLoad> kept, Predicate<NodeLoad> allowed) {
+        List<NodeLoad> near = new ArrayList<>();
+        kept.stream().filter(host -> host.seat >= 0).forEach(host -> near.addAll(ring.near(host)));
+        NodeLoad best = best(near, kept, allowed);
+        return best != null ? best : best(ring.hosts(), kept, allowed);
+    }
+
+    private @Nullable NodeLoad best(List<NodeLoad> candidates, List<NodeLoad> kept, Predicate<NodeLoad> allowed) {
+        NodeLoad best = null;
+        int bestRank = Integer.MAX_VALUE;
+        // A random start breaks ties, so that a node's buckets are scattered over all its neighbours.
+        int start = random.nextInt(Math.max(1, candidates.size()));
+        for (int i = 0; i < candidates.size(); i++) {
+            NodeLoad host = candidates.get((start + i) % candidates.size());
+            if (!host.takesBuckets() || kept.contains(host) || !allowed.test(host)) {
+                continue;
+            }
+            int rank = 2 * flaws(host, kept, Ring.REACH) + (canReceive(host) ? 0 : 1);
+            if (best == null || rank < bestRank || (rank == bestRank && load(host) < load(best))) {
+                best = host;
+                bestRank = rank;
+            }
+        }
+        return best;
+    }
+
+    /** The kept hosts and then their best companions: a full set of replicas, if there are enough hosts. */
+    public List<NodeLoad> complete(List<NodeLoad> kept, Predicate<NodeLoad> allowed) {
+        List<NodeLoad> hosts = new ArrayList<>(kept);
+        while (hosts.size() < plan.parameters().getReplicas()) {
+            NodeLoad companion = companion(hosts, allowed);
+            if (companion == null) {
+                break;
+            }
+            hosts.add(companion);
+        }
+        return hosts;
+    }
+
+    /** Orders a move. The leader stays if it can, as every handover costs a stall and a forward for each client. */
+    void move(Placement placement, List<NodeLoad> hosts) {
+        NodeLoad leader = plan.hosts(placement).getFirst();
+        if (!leader.fit() || !hosts.contains(leader)) {
+            leader = Collections.min(hosts, LeaderBalancer.LEAST_LOADED_FIRST);
+        }
+        List<NodeLoad> target = NodeLoad.without(hosts, leader);
+        target.addFirst(leader);
+        plan.move(placement, target);
+    }
+
+    /** Up to that many of a host's buckets, from a random start. */
+    List<Placement> sample(NodeLoad host, int count) {
+        int size = host.buckets.size();
+        int start = random.nextInt(Math.max(1, size));
+        List<Placement> sample = new ArrayList<>();
+        for (int i = 0; i < Math.min(count, size); i++) {
+            sample.add(plan.get(host.buckets.getInt((start + i) % size)));
+        }
+        return sample;
+    }
+}

@@ -1,0 +1,255 @@
+package io.lhstore.core.control.placement;
+
+import io.lhstore.core.control.members.NodeLoad;
+import io.lhstore.core.control.members.Roster;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.wire.Parameters;
+import io.lhstore.protocol.wire.Placement;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The placements as they will be once the change being drafted, or in flight, has applied. Every edit goes through
+ * here, which keeps each host's load current without a scan.
+ */
+public final class Plan {
+    private final Layout layout;
+    private final Roster roster;
+    private final Map<Integer, Placement> draft = new TreeMap<>();
+    private final Map<Integer, Move> moves = new TreeMap<>();
+    private final LongArrayList bytes = new LongArrayList();
+    private final BitSet miscounted = new BitSet();
+    private final BitSet measured = new BitSet();
+    /** The buckets that were last reported by another node than their preferred leader. */
+    private final BitSet astray = new BitSet();
+
+    private int measuredCount;
+    private long totalBytes;
+    private int indexed;
+    private int bucketCount;
+    private int image;
+    private int extent;
+    private long version;
+    private long now;
+
+    public Plan(Layout layout, Roster roster) {
+        this.layout = layout;
+        this.roster = roster;
+        this.image = layout.buckets();
+    }
+
+    /** Starts the next change. The last one has applied. */
+    public void begin(long now) {
+        this.now = now;
+        version = layout.version() + 1;
+        draft.clear();
+    }
+
+    public Collection<Placement> changes() {
+        return draft.values();
+    }
+
+    /** Takes in some more of the table that this controller inherited. Returns whether all of it is in. */
+    public boolean index(int budget) {
+        for (int end = indexed + budget; indexed < end && indexed < layout.bucketLimit(); indexed++) {
+            Placement placement = layout.placement(indexed);
+            if (placement != null) {
+                account(null, placement);
+            }
+        }
+        if (indexed >= layout.bucketLimit()) {
+            indexed = Integer.MAX_VALUE;
+        }
+        return ready();
+    }
+
+    public boolean ready() {
+        return indexed == Integer.MAX_VALUE;
+    }
+
+    int featureLevel() {
+        return layout.featureLevel();
+    }
+
+    Parameters parameters() {
+        return layout.parameters();
+    }
+
+    public long now() {
+        return now;
+    }
+
+    public int image() {
+        return image;
+    }
+
+    /** Above the number of every bucket that exists or is being created. */
+    public int extent() {
+        return extent;
+    }
+
+    /** Those beyond the image too. */
+    public int bucketCount() {
+        return bucketCount;
+    }
+
+    public @Nullable Placement find(int group) {
+        Placement drafted = draft.get(group);
+        return drafted != null ? drafted : layout.placement(group);
+    }
+
+    public Placement get(int group) {
+        return Objects.requireNonNull(find(group));
+    }
+
+    /** Where the group is going, or else where it is. The preferred leader is first. */
+    public List<NodeLoad> hosts(Placement placement) {
+        return roster.get(placement.getTargetCount() > 0 ? placement.getTargetList() : placement.getReplicasList());
+    }
+
+    /**
+     * The view barrier: whether the group's home may change again. An entry's version is no older than the last
+     * change of its home, and it is in the table, so a new controller needs to remember nothing.
+     */
+    boolean settled(Placement placement) {
+        return placement.getTargetCount() == 0
+                && !placement.getSplit()
+                && placement.getConfigIndex() > 0
+                && placement.getVersion() <= roster.oldestView();
+    }
+
+    public void hearLeader(Placement placement, int node) {
+        astray.set(placement.getGroup(), hosts(placement).getFirst().id != node);
+    }
+
+    /** Whether the bucket is on its way back to its preferred leader. Requests have no forward to spare until then. */
+    boolean awaitsHandBack(Placement placement) {
+        return astray.get(placement.getGroup()) && hosts(placement).getFirst().fit();
+    }
+
+    /** The first bucket from this one on that has too few or too many replicas and no move to mend that, or -1. */
+    int nextMiscounted(int bucket) {
+        return miscounted.nextSetBit(bucket);
+    }
+
+    public Map<Integer, Move> moves() {
+        return moves;
+    }
+
+    void move(Placement placement, List<NodeLoad> target) {
+        put(placement.toBuilder().clearTarget().addAllTarget(NodeLoad.ids(target)));
+    }
+
+    public void put(Placement.Builder edit) {
+        Placement placement = edit.setVersion(version).build();
+        int group = placement.getGroup();
+        if (Groups.isBucket(group)) {
+            account(find(group), placement);
+        }
+        draft.put(group, placement);
+        while (find(image) != null) {
+            image++;
+        }
+    }
+
+    long bytes(int bucket) {
+        return bucket < bytes.size() ? bytes.getLong(bucket) : 0;
+    }
+
+    public long totalBytes() {
+        return totalBytes;
+    }
+
+    public boolean allMeasured() {
+        return measuredCount == bucketCount;
+    }
+
+    public void measure(Placement placement, long size) {
+        int bucket = placement.getGroup();
+        if (!measured.get(bucket)) {
+            measured.set(bucket);
+            measuredCount++;
+        }
+        long growth = size - bytes(bucket);
+        if (growth == 0) {
+            return;
+        }
+        while (bytes.size() <= bucket) {
+            bytes.add(0);
+        }
+        bytes.set(bucket, size);
+        totalBytes += growth;
+        if (bucket < indexed) {
+            hosts(placement).forEach(host -> host.bytes += growth);
+        }
+    }
+
+    static double share(Placement placement) {
+        return Math.scalb(1.0, -placement.getLevel());
+    }
+
+    private void account(@Nullable Placement old, Placement placement) {
+        int bucket = placement.getGroup();
+        List<NodeLoad> before = old == null ? List.of() : hosts(old);
+        List<NodeLoad> after = hosts(placement);
+        if (old == null) {
+            bucketCount++;
+        } else {
+            weigh(old, before, -1);
+        }
+        weigh(placement, after, 1);
+        miscounted.set(bucket, after.size() != parameters().getReplicas());
+        extent = Math.max(extent, 1 + (placement.getSplit() ? Lh.child(bucket, placement.getLevel()) : bucket));
+        for (NodeLoad host : before) {
+            if (!after.contains(host)) {
+                host.buckets.rem(bucket);
+            }
+        }
+        for (NodeLoad host : after) {
+            if (!before.contains(host)) {
+                host.buckets.add(bucket);
+            }
+        }
+        Move ended = moves.remove(bucket);
+        if (ended != null) {
+            occupy(ended, -1);
+        }
+        if (placement.getTargetCount() > 0) {
+            List<NodeLoad> holders = roster.get(placement.getReplicasList());
+            List<NodeLoad> newcomers =
+                    after.stream().filter(host -> !holders.contains(host)).toList();
+            Move move = new Move(now, sender(holders), newcomers);
+            moves.put(bucket, move);
+            occupy(move, 1);
+        }
+    }
+
+    static NodeLoad sender(List<NodeLoad> holders) {
+        return Collections.min(holders, NodeLoad.FITTEST_FIRST);
+    }
+
+    private void weigh(Placement placement, List<NodeLoad> hosts, int sign) {
+        double share = sign * share(placement);
+        for (NodeLoad host : hosts) {
+            host.share += share;
+            host.bytes += sign * bytes(placement.getGroup());
+        }
+        hosts.getFirst().leaders += sign;
+        hosts.getFirst().leaderShare += share;
+    }
+
+    private static void occupy(Move move, int sign) {
+        move.sender().movesOut += move.newcomers().isEmpty() ? 0 : sign;
+        move.sender().handingOver += move.newcomers().isEmpty() ? sign : 0;
+        move.newcomers().forEach(host -> host.movesIn += sign);
+    }
+}

@@ -1,0 +1,102 @@
+package io.lhstore.core.control.retention;
+
+import io.lhstore.core.control.placement.Plan;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.RecoveryPlans;
+import io.lhstore.protocol.wire.Excusal;
+import io.lhstore.protocol.wire.Placement;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Which buckets the {@link SafePoint} does not wait for, since no leader has spoken for them for long. */
+public final class Excuses {
+    private static final Logger LOG = LoggerFactory.getLogger(Excuses.class);
+
+    private static final int FEATURE_LEVEL = 3;
+    private static final int DATED_LEVEL = 4;
+
+    /** Every change of the table lists them all. */
+    private static final int MOST = 1024;
+
+    private final Layout layout;
+    private final long windowMillis;
+    private final BitSet heard = new BitSet();
+    private long windowBegan;
+    private Excusal excusal;
+
+    Excuses(Layout layout, Settings settings) {
+        this.layout = layout;
+        windowMillis = Math.max(settings.get(Setting.REPAIR_MILLIS), settings.get(Setting.DOWN_MILLIS));
+        excusal = layout.excused().excusal();
+    }
+
+    public Excusal excusal() {
+        return excusal;
+    }
+
+    IntStream buckets() {
+        return excusal.getBucketsList().stream().mapToInt(Excusal.Bucket::getNumber);
+    }
+
+    void hear(int bucket) {
+        heard.set(bucket);
+    }
+
+    /** Excuses those that hold the round up and have been silent for a whole window. Returns whether there were any. */
+    boolean excuseSilent(Plan plan, BitSet clean, long safe, long now) {
+        if (now - windowBegan < windowMillis) {
+            return false;
+        }
+        List<Excusal.Bucket> silent = new ArrayList<>();
+        heard.or(clean);
+        for (int bucket = heard.nextClearBit(0); bucket < plan.extent(); bucket = heard.nextClearBit(bucket + 1)) {
+            Placement placement = plan.find(bucket);
+            if (placement != null) {
+                Excusal.Bucket.Builder entry =
+                        Excusal.Bucket.newBuilder().setNumber(bucket).setLevel(placement.getLevel());
+                silent.add((layout.featureLevel() >= DATED_LEVEL ? entry.setSince(safe) : entry).build());
+            }
+        }
+        heard.clear();
+        windowBegan = now;
+        if (silent.isEmpty()
+                || excusal.getBucketsCount() + silent.size() > MOST
+                || layout.featureLevel() < FEATURE_LEVEL) {
+            return false;
+        }
+        LOG.info(
+                "Clean-up goes on without the buckets {}",
+                silent.stream().map(Excusal.Bucket::getNumber).toList());
+        excusal = excusal.toBuilder()
+                .setSince(excusal.getVersion() == 0 ? safe : excusal.getSince())
+                .setVersion(layout.version() + 1)
+                .addAllBuckets(silent)
+                .build();
+        return true;
+    }
+
+    /** Only as a round opens: reports within one must all have left out the same locks, or fewer. */
+    void recallHeard() {
+        if (RecoveryPlans.isRunning(layout.recovery())) {
+            // A rebuilt bucket's old locks go by its excusal.
+            return;
+        }
+        List<Excusal.Bucket> silent = excusal.getBucketsList().stream()
+                .filter(bucket -> !heard.get(bucket.getNumber()))
+                .toList();
+        excusal = excusal.toBuilder().clearBuckets().addAllBuckets(silent).build();
+    }
+
+    /** A round that excused nobody has left no lock below the safe point. */
+    void roundEnded() {
+        if (excusal.getBucketsCount() == 0) {
+            excusal = Excusal.getDefaultInstance();
+        }
+    }
+}

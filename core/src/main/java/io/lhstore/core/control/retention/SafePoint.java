@@ -1,0 +1,109 @@
+package io.lhstore.core.control.retention;
+
+import io.lhstore.core.control.placement.Plan;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.wire.GroupFact;
+import io.lhstore.protocol.wire.Placement;
+import java.util.BitSet;
+
+/** Advances the safe point in two steps: a fence is raised, and becomes safe once the whole hash space is clean at it. */
+public final class SafePoint {
+    private static final long LONGEST_ROUND_MILLIS = 60_000;
+    /** Each bucket reports each round, and this keeps those reports to a few percent of the controller's core. */
+    private static final int BUCKETS_PER_MILLI = 25;
+
+    public final Excuses excuses;
+    private final Layout layout;
+    private final long shortestRoundMillis;
+    /** The table's buckets, at the table's levels, that are clean at the fence or excused. They never overlap. */
+    private final BitSet clean = new BitSet();
+
+    private int cleanCount;
+    private long fence;
+    private long safe;
+    private long collectable;
+    private long raisedAt;
+
+    public SafePoint(Layout layout, Settings settings) {
+        fence = layout.fence();
+        safe = layout.safePoint();
+        this.layout = layout;
+        shortestRoundMillis = settings.get(Setting.FENCE_MILLIS);
+        excuses = new Excuses(layout, settings);
+        excuses.buckets().forEach(this::mark);
+    }
+
+    /** A round costs every bucket a log entry, so it is only as frequent as the retention time makes worthwhile. */
+    private long roundMillis() {
+        long eighth = layout.parameters().getRetentionMillis() / 8;
+        long shortest = Math.max(shortestRoundMillis, layout.buckets() / BUCKETS_PER_MILLI);
+        return Math.max(shortest, Math.min(eighth, LONGEST_ROUND_MILLIS));
+    }
+
+    public void hearCollectable(long timestamp) {
+        if (timestamp != 0) {
+            collectable = timestamp;
+        }
+    }
+
+    /** A fact from a deeper level than the table's speaks for only a part of the entry's range. */
+    public void hear(GroupFact fact, Placement placement) {
+        // Such a leader can't become clean, and the room that it waits for may come only from clean-up.
+        if (!fact.getWaitsForRoom()) {
+            excuses.hear(fact.getGroup());
+        }
+        if (fact.getClean() >= fence && fact.getLevel() <= placement.getLevel()) {
+            mark(fact.getGroup());
+        }
+    }
+
+    public void inherit(int parent, int child) {
+        if (clean.get(parent)) {
+            mark(child);
+        }
+    }
+
+    private void mark(int bucket) {
+        if (!clean.get(bucket)) {
+            clean.set(bucket);
+            cleanCount++;
+        }
+    }
+
+    public void advance(Plan plan, long now) {
+        if (safe < fence && excuses.excuseSilent(plan, clean, safe, now)) {
+            excuses.buckets().forEach(this::mark);
+        }
+        if (safe < fence && cleanCount == plan.bucketCount()) {
+            safe = fence;
+            excuses.roundEnded();
+        }
+        if (safe == fence && collectable > fence && now - raisedAt >= roundMillis()) {
+            fence = collectable;
+            raisedAt = now;
+            clean.clear();
+            cleanCount = 0;
+            excuses.recallHeard();
+            excuses.buckets().forEach(this::mark);
+        }
+    }
+
+    /** The first bucket from this one on that is not known to be clean at the fence. */
+    public int nextUnclean(int bucket) {
+        return clean.nextClearBit(bucket);
+    }
+
+    public long collectable() {
+        return collectable;
+    }
+
+    public long fence() {
+        return fence;
+    }
+
+    public long safe() {
+        return safe;
+    }
+}

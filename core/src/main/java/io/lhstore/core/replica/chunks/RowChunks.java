@@ -1,0 +1,62 @@
+package io.lhstore.core.replica.chunks;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.RowChange;
+import io.lhstore.protocol.wire.RowChunk;
+import io.lhstore.protocol.wire.SnapshotPartOrBuilder;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** Rows as they travel in a snapshot or a log. */
+public final class RowChunks {
+    private RowChunks() {}
+
+    static ByteString encode(List<RowChange> changes) {
+        return of(changes).toByteString();
+    }
+
+    public static RowChunk of(List<RowChange> changes) {
+        RowChunk.Builder chunk = RowChunk.newBuilder();
+        changes.forEach(change -> chunk.addRows(row(change)));
+        return chunk.build();
+    }
+
+    public static List<RowChange> changes(RowChunk chunk) {
+        return chunk.getRowsList().stream().map(RowChunks::change).toList();
+    }
+
+    public static int checksum(SnapshotPartOrBuilder part) {
+        CRC32C crc = new CRC32C();
+        crc.update(part.getState().asReadOnlyByteBuffer());
+        crc.update(part.getRows().asReadOnlyByteBuffer());
+        return (int) crc.getValue();
+    }
+
+    private static RowChunk.Row.Builder row(RowChange change) {
+        RowChunk.Row.Builder row = RowChunk.Row.newBuilder();
+        return switch (change) {
+            case RowChange.Version version -> {
+                row.setKey(version.key()).setStart(version.start()).setCommit(version.commit());
+                yield version.value() == null ? row : row.setValue(version.value());
+            }
+            case RowChange.RollbackMarker marker -> row.setKey(marker.key()).setStart(marker.start());
+            case RowChange.CommitMarker marker ->
+                row.setKey(marker.key())
+                        .setStart(marker.start())
+                        .setCommit(marker.commit())
+                        .setMarker(true);
+            case RowChange.Clear _, RowChange.SaveCheckpoint _ ->
+                throw new IllegalArgumentException("not part of an export: " + change);
+        };
+    }
+
+    private static RowChange change(RowChunk.Row row) {
+        if (row.getMarker()) {
+            return new RowChange.CommitMarker(row.getKey(), row.getStart(), row.getCommit());
+        }
+        return row.getCommit() == 0
+                ? new RowChange.RollbackMarker(row.getKey(), row.getStart())
+                : new RowChange.Version(
+                        row.getKey(), row.getStart(), row.getCommit(), row.hasValue() ? row.getValue() : null);
+    }
+}

@@ -1,0 +1,128 @@
+package io.lhstore.core.replica.chunks;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.Rows;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.SharedSpill;
+import io.lhstore.protocol.Range;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one snapshot, a chunk at a time. An open export stops the whole node's clean-up, so that of a slow copy is
+ * read to its end, and its chunks wait on the disk.
+ */
+public final class RowFeed {
+    private final Context context;
+    private final int chunkBytes;
+
+    // The chunks that are left are those that are parked, then the one in memory, and then the export's.
+    private final Deque<SharedSpill.Parked> parked = new ArrayDeque<>();
+    private @Nullable ByteString inMemory;
+    private Rows.@Nullable Export export;
+
+    /** A worker has the export or the chunk in memory. */
+    private boolean busy = true;
+
+    private boolean fetching;
+    private boolean closed;
+
+    public RowFeed(Context context, Range range, int chunkBytes, Runnable opened) {
+        this.context = context;
+        this.chunkBytes = chunkBytes;
+        context.rows.export(range, open -> {
+            export = open;
+            if (resume()) {
+                opened.run();
+            }
+        });
+    }
+
+    public boolean isReady() {
+        return !fetching && !(busy && parked.isEmpty());
+    }
+
+    /** Only while it is ready. Gives an empty chunk at the end, and null if the disk has lost one. */
+    public void next(Consumer<@Nullable ByteString> done) {
+        if (!parked.isEmpty()) {
+            fetching = true;
+            parked.removeFirst().take(chunk -> {
+                fetching = false;
+                if (!closed) {
+                    done.accept(chunk);
+                }
+            });
+        } else {
+            takeUnparked(done);
+        }
+    }
+
+    /** Parks what is left, as far as the disk has room. */
+    public void readAhead() {
+        if (!busy && export != null) {
+            takeUnparked(this::park);
+        }
+    }
+
+    private void takeUnparked(Consumer<ByteString> done) {
+        Rows.Export open = export;
+        ByteString held = inMemory;
+        inMemory = null;
+        if (held != null || open == null) {
+            done.accept(held == null ? ByteString.EMPTY : held);
+            return;
+        }
+        busy = true;
+        context.rows.inBulk(_ -> RowChunks.encode(open.next(chunkBytes)), (ByteString chunk) -> {
+            if (resume()) {
+                done.accept(chunk);
+            }
+        });
+    }
+
+    private void park(ByteString chunk) {
+        if (chunk.isEmpty()) {
+            closeExport();
+            return;
+        }
+        busy = true;
+        context.spill.park(chunk, stored -> {
+            if (stored == null) {
+                inMemory = chunk;
+            } else {
+                parked.add(stored);
+            }
+            if (resume() && stored != null) {
+                readAhead();
+            }
+        });
+    }
+
+    /** After a worker is done. Returns whether the rows are still wanted. */
+    private boolean resume() {
+        busy = false;
+        if (closed) {
+            close();
+        }
+        return !closed;
+    }
+
+    public void close() {
+        closed = true;
+        parked.forEach(SharedSpill.Parked::release);
+        parked.clear();
+        if (!busy) {
+            closeExport();
+        }
+    }
+
+    private void closeExport() {
+        Rows.Export open = export;
+        export = null;
+        if (open != null) {
+            context.rows.inBulk(_ -> open.close(), () -> {});
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package io.lhstore.core.txn.restore;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.bucket.BucketCommand;
+import io.lhstore.core.observe.BucketJobs;
+import io.lhstore.core.replica.Tenure;
+import io.lhstore.core.runtime.Call;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.txn.view.Batch;
+import io.lhstore.core.txn.view.Proposals;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.LoadPage;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.Deletions;
+import io.lhstore.protocol.table.Restorations;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.protocol.wire.RestorePlan;
+import io.lhstore.protocol.wire.RestorePlan.Phase;
+import io.lhstore.protocol.wire.RestoreStep;
+
+/**
+ * Commits the pages of a restore. The bucket is closed and was empty, so no key needs a check. All have one timestamp,
+ * so a page that comes twice changes nothing.
+ */
+public final class Loads {
+    private final Bucket bucket;
+    private final Tenure tenure;
+    private final Context context;
+    private final Proposals proposals;
+    private final Restoring restoring;
+    private final BucketJobs jobs;
+
+    public Loads(Bucket bucket, Tenure tenure, Proposals proposals, Restoring restoring, BucketJobs jobs) {
+        this.bucket = bucket;
+        this.tenure = tenure;
+        this.proposals = proposals;
+        this.restoring = restoring;
+        this.jobs = jobs;
+        context = tenure.context();
+    }
+
+    public void serve(Call call) {
+        long round = call.request().getLoad().getRound();
+        RestoreStep step = bucket.availability().step();
+        ClusterJob job = Restorations.running(context.layout.jobs());
+        long backlogLimit = context.settings.get(Setting.BACKLOG_BYTES) / 4;
+        if (round < step.getRound() || (round == step.getRound() && step.getKind() != RestoreStep.Kind.CLOSED)) {
+            call.reply(Code.INVALID, "the restore that these keys belong to has ended, or has started over");
+        } else if (job == null
+                || job.getRound() != round
+                || job.getRestore().getPhase() != Phase.LOADING
+                || !restoring.isIntactFor(job)) {
+            call.reply(Code.RETRY, "bucket " + bucket.number() + " is not being loaded by that restore");
+        } else if (Math.max(context.backlogBytes(), proposals.unappliedBytes()) > backlogLimit
+                || tenure.isOutrunningReplica()) {
+            call.reply(Code.OVERLOADED, "node " + context.self() + " is busy writing");
+        } else if (context.disk.isFull() || !tenure.hasRoom()) {
+            call.reply(Code.DISK_FULL, "a disk is full: free space or add nodes");
+        } else {
+            commit(call, job.getRestore());
+        }
+    }
+
+    private void commit(Call call, RestorePlan plan) {
+        ByteString whole = call.request().getLoad().getPage();
+        Range range = bucket.range();
+        LoadPage entries = new LoadPage(whole);
+        ByteString page = whole.substring(0, entries.skipWhile(key -> range.contains(Keys.position(key))));
+        Response.Builder answer = Response.newBuilder().setResume(entries.key());
+        if (plan.getDeletionsCount() > 0 || plan.getStraddlingCount() > 0) {
+            page = LoadPage.without(
+                    page,
+                    call.request().getLoad().getCommitsList(),
+                    (key, commit) -> Deletions.leavesOut(plan, key, commit),
+                    answer::addLeftOut);
+        }
+        // The page's notices may be for observers that this table is the first to have.
+        jobs.tick();
+        Batch batch = proposals.add(
+                new BucketCommand.Fill(
+                        plan.getTimestamp(), page, call.request().getLoad().getNoticesId()),
+                null);
+        proposals.afterApplied(batch, call, () -> call.reply(answer));
+    }
+}

@@ -1,0 +1,219 @@
+package io.lhstore.core.txn.restore;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.bucket.Availability;
+import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.bucket.BucketCommand;
+import io.lhstore.core.io.Rows;
+import io.lhstore.core.oracle.OracleWatch;
+import io.lhstore.core.replica.Tenure;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.txn.view.Cells;
+import io.lhstore.core.txn.view.Gate;
+import io.lhstore.core.txn.view.Lease;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.Generations;
+import io.lhstore.protocol.table.Restorations;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.RestorePlan;
+import io.lhstore.protocol.wire.RestoreStep;
+import io.lhstore.protocol.wire.RestoreStep.Kind;
+import io.lhstore.protocol.wire.Unloading;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a bucket through the steps that the table's restore asks for. Each step is the last entry of its tenure, so no
+ * call that began before it is answered after it. A bucket's steps only go forward, however old its leader's table is.
+ */
+public final class Restoring {
+    private static final int SERVED_LEVEL = 4;
+
+    private final Bucket bucket;
+    private final Availability availability;
+    private final Tenure tenure;
+    private final Context context;
+    private final Cells cells;
+    private final Lease lease;
+    private final OracleWatch oracle;
+    private final Gate gate;
+    private final Unloader unloader;
+    private boolean leasesOver;
+
+    private boolean searching;
+
+    private @Nullable Kind found;
+
+    public Restoring(Bucket bucket, Tenure tenure, Cells cells, Lease lease, OracleWatch oracle, Gate gate) {
+        this.bucket = bucket;
+        this.tenure = tenure;
+        this.cells = cells;
+        this.lease = lease;
+        this.oracle = oracle;
+        this.gate = gate;
+        availability = bucket.availability();
+        context = tenure.context();
+        unloader = new Unloader(bucket, tenure, cells.proposals);
+        ClusterJob job = job();
+        if (job != null && due(job) == Kind.SPOILED) {
+            // A recovery may have set it back to before it was closed.
+            gate.shut();
+        }
+    }
+
+    public boolean isIdle() {
+        ClusterJob job = job();
+        return availability.unloading() == null
+                && !gate.isShut()
+                && !gate.isLeftEmpty()
+                && (job == null || due(job) == Kind.NONE);
+    }
+
+    /** Proposes the next step, if it can be taken. Returns whether the tenure must end. */
+    public boolean step() {
+        Unloading unloading = availability.unloading();
+        if (unloading != null) {
+            return unload(unloading);
+        }
+        if (gate.isLeftEmpty() && cells.all().isEmpty()) {
+            cells.proposals.add(
+                    new BucketCommand.Step(
+                            availability.step().toBuilder().setLost(true).build()),
+                    null);
+            return true;
+        }
+        ClusterJob job = job();
+        Kind kind = job == null ? Kind.NONE : due(job);
+        if (job == null || kind == Kind.NONE) {
+            return gate.isShut();
+        }
+        if (kind == Kind.CLOSED) {
+            kind = close();
+        }
+        if (kind == null) {
+            return false;
+        }
+        RestoreStep step = RestoreStep.newBuilder()
+                .setRound(job.getRound())
+                .setKind(kind)
+                .setTimestamp(job.getRestore().getTimestamp())
+                .setLost(availability.isClosed() && availability.step().getRound() < job.getId())
+                // Before all buckets have closed again, a rebuilt control group may have forgotten that they opened.
+                .setServed(hasServedUntil(job) && (kind != Kind.RELEASED || isIntactFor(job)))
+                .build();
+        boolean spares = bucket.pending().shelf().isInUse();
+        cells.proposals.add(spares ? new BucketCommand.SparingStep(step) : new BucketCommand.Step(step), null);
+        return true;
+    }
+
+    /** Whether it is a whole restore, and the bucket had all its data when that began. */
+    private boolean hasServedUntil(ClusterJob job) {
+        RestoreStep last = availability.step();
+        return context.layout.featureLevel() >= SERVED_LEVEL
+                && Restorations.isWhole(job.getRestore())
+                && (last.getRound() < job.getId() ? !availability.isClosed() : last.getServed() && !last.getLost());
+    }
+
+    /** Whatever the table says by now: the bucket lacks some of its loads. */
+    private boolean unload(Unloading unloading) {
+        Range left = availability.leftToUnload(bucket.range());
+        if (left == null) {
+            cells.proposals.add(new BucketCommand.Step(unloading.getStep()), null);
+        } else {
+            unloader.proceed(left, unloading.getLoadedAt());
+        }
+        return left == null;
+    }
+
+    /** Whether it is closed for this round, and has all that the round has loaded into it. */
+    boolean isIntactFor(ClusterJob job) {
+        return availability.unloading() == null
+                && availability.step().getRound() == job.getRound()
+                && availability.step().getKind() == Kind.CLOSED
+                && bucket.doubt() < job.getRestore().getTimestamp();
+    }
+
+    /** The running one, unless a recovery has set the bucket back to before a whole restore that has ended. */
+    private @Nullable ClusterJob job() {
+        if (bucket.doubt() != 0 && !availability.isClosed()) {
+            for (ClusterJob job : context.layout.jobs()) {
+                if (Restorations.hasOpenedWhole(job) && availability.step().getRound() < job.getRound()) {
+                    return job;
+                }
+            }
+        }
+        return Restorations.running(context.layout.jobs());
+    }
+
+    private Kind due(ClusterJob job) {
+        RestorePlan plan = job.getRestore();
+        RestoreStep last = availability.step();
+        boolean behind = last.getRound() < job.getRound();
+        boolean waiting = last.getRound() == job.getRound() && last.getKind() == Kind.CLOSED;
+        if (!(behind || waiting) || Restorations.ranges(plan).stream().noneMatch(bucket.range()::overlaps)) {
+            return Kind.NONE;
+        }
+        return switch (plan.getPhase()) {
+            case CLOSING -> {
+                boolean mayClose = Restorations.isWhole(plan) || (availability.isClosed() && isWithin(plan));
+                yield waiting ? Kind.NONE : mayClose ? Kind.CLOSED : Kind.OCCUPIED;
+            }
+            case LOADING -> isIntactFor(job) ? Kind.NONE : Kind.SPOILED;
+            case OPENING -> isIntactFor(job) ? Kind.OPENED : Kind.SPOILED;
+            case UNDOING, UNRECOGNIZED -> mayHaveOpened(job) ? Kind.SPOILED : Kind.RELEASED;
+        };
+    }
+
+    /**
+     * Whether a restore that failed while it was loading may have ended well in the history that a recovery gave up. Only
+     * an operator may then decide that the bucket is empty.
+     */
+    private boolean mayHaveOpened(ClusterJob job) {
+        return Restorations.isWhole(job.getRestore())
+                && !job.getFailure().isEmpty()
+                && job.getRestore().getTimestamp() != 0
+                && bucket.doubt() != 0
+                && Generations.isReplaced(job.getId(), context.layout.version());
+    }
+
+    private boolean isWithin(RestorePlan plan) {
+        Range own = bucket.range();
+        return Restorations.ranges(plan).stream()
+                .anyMatch(range -> range.contains(own.first()) && range.contains(own.last()));
+    }
+
+    /** Null until no transaction is at work here, no earlier leader can answer, and it is known whether there is a key. */
+    private @Nullable Kind close() {
+        gate.shut();
+        if (!leasesOver) {
+            if (lease.floor() != 0) {
+                oracle.pass(tenure, lease.floor(), _ -> leasesOver = true);
+            }
+            return null;
+        } else if (availability.isClosed()) {
+            return Kind.CLOSED;
+        } else if (!searching && cells.all().isEmpty()) {
+            searching = true;
+            search(Keys.startOf(bucket.range().first()));
+        }
+        return found;
+    }
+
+    private void search(ByteString from) {
+        long last = bucket.range().last();
+        context.rows.inBulk(
+                (Rows rows) ->
+                        rows.scan(from, ByteString.EMPTY, last, Long.MAX_VALUE, 1, 1, key -> !Notices.isInternal(key)),
+                tenure.whileLasting((Rows.Page page) -> {
+                    ByteString resume = page.resume();
+                    if (!page.versions().isEmpty()) {
+                        found = Kind.OCCUPIED;
+                    } else if (resume == null) {
+                        found = Kind.CLOSED;
+                    } else {
+                        search(resume);
+                    }
+                }));
+    }
+}

@@ -1,0 +1,297 @@
+package io.lhstore.core.txn.view;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.bucket.BucketCommand;
+import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.io.Rows;
+import io.lhstore.core.replica.Tenure;
+import io.lhstore.core.runtime.Call;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.protocol.wire.Command;
+import io.lhstore.protocol.wire.Request;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's view of a bucket: its applied state with all proposals on top. Each change here is also a command in
+ * the log, in the same order, so replicas that apply them need check nothing.
+ */
+public final class Cells {
+    /** Below this much in locks, a second copy of them costs less than getting rid of it. */
+    private static final int MANY_LOCK_BYTES = 64 << 10;
+
+    /** How exactly a recovery can tell from when on writes are in doubt. */
+    private static final int STAMP_MILLIS = 100;
+
+    /** Nodes have room for a transaction's longer keys in its locks, but not again in the requests and entries that end them. */
+    private static final int SHORT_KEY_BYTES = 1024;
+
+    private static final int UNLOCK_LEVEL = 4;
+
+    public final Proposals proposals;
+    public final Turns turns;
+
+    private final Bucket bucket;
+    private final Tenure tenure;
+    private final Context context;
+    private final KeyBounds recentWrites;
+    private final Map<ByteString, Cell> byKey = new LinkedHashMap<>();
+
+    /** Bounds what earlier tenures wrote, which {@link #recentWrites} may not have seen. */
+    private final long inherited;
+
+    private Consumer<Cell> onWanted = _ -> {};
+    private long fence;
+    private long lastLockNumber;
+    private long stampedMillis;
+
+    /** A recovery can leave several locks on one key. These wait behind its cell's, oldest first. */
+    private final Map<ByteString, Queue<Command>> queuedLocks = new HashMap<>();
+
+    public Cells(Bucket bucket, Tenure tenure, KeyBounds recentWrites) {
+        this.bucket = bucket;
+        this.tenure = tenure;
+        this.recentWrites = recentWrites;
+        context = tenure.context();
+        proposals = new Proposals(tenure, this::shareBytes, this::tidy);
+        turns = new Turns(context, this::want, this::tidy);
+        inherited = bucket.newest();
+        fence = bucket.fence();
+        for (Command lock : bucket.locks().stream()
+                .sorted(Comparator.comparingLong(Command::getStart))
+                .toList()) {
+            Cell cell = obtain(lock.getKey());
+            if (cell.lock == null) {
+                cell.lock = lock;
+            } else {
+                queuedLocks.computeIfAbsent(cell.key, _ -> new ArrayDeque<>()).add(lock);
+            }
+            lastLockNumber = Math.max(lastLockNumber, lock.getLock());
+            cell.lockedAt = context.now();
+        }
+    }
+
+    public @Nullable Cell find(ByteString key) {
+        return byKey.get(key);
+    }
+
+    /** The caller leaves it in use, or calls {@link #tidy}. */
+    public Cell obtain(ByteString key) {
+        return byKey.computeIfAbsent(key, Cell::new);
+    }
+
+    public Collection<Cell> all() {
+        return byKey.values();
+    }
+
+    public void tidy(Cell cell) {
+        cell.forgetThrough(proposals.written());
+        if (cell.isIdle()) {
+            byKey.remove(cell.key, cell);
+        }
+    }
+
+    /** Locks are numbered in the order in which they are taken. */
+    public long lastLockNumber() {
+        return lastLockNumber;
+    }
+
+    public long fence() {
+        return fence;
+    }
+
+    /** The rows may lack the versions and markers of a transaction that started below this. */
+    public long oldest() {
+        return Math.max(context.safePoint(), bucket.availability().horizon());
+    }
+
+    /** Whether one that started below {@link #oldest}, still holds a lock somewhere and has no trace here, never commits. */
+    public boolean rulesOut(long start) {
+        // Only a recovery loses the record of a commit that has locks left: none was left when a restore closed the
+        // buckets.
+        long remembersFrom = bucket.doubt();
+        boolean marked = context.layout.excused().concerns(start) && start < bucket.fence();
+        return start >= remembersFrom && (start >= context.safePoint() || marked);
+    }
+
+    public long doubt() {
+        return bucket.doubt();
+    }
+
+    public void forgetSweeps() {
+        for (long job : bucket.sweeps().jobs()) {
+            if (Sweeping.isOver(job, context.layout)) {
+                proposals.add(new BucketCommand.Swept(job), null);
+            }
+        }
+    }
+
+    public Predicate<Version> hidden() {
+        return Sweeping.hidden(bucket, context.layout);
+    }
+
+    public void raiseFence(long timestamp) {
+        if (timestamp > fence) {
+            fence = timestamp;
+            proposals.add(new BucketCommand.RaiseFence(fence), null);
+        }
+    }
+
+    /** If false, the key has no commit after this start, and no marker at it. */
+    public boolean mayHaveChangedSince(ByteString key, long start) {
+        return Math.max(inherited, recentWrites.bound(key)) >= start;
+    }
+
+    /** Reads a small fact from the rows for a writer. When {@code done} runs, the cell has all that the read may have missed. */
+    public <T> void readPinned(Cell cell, Call call, Function<Rows, T> read, Consumer<T> done) {
+        readPinned(List.of(cell), call, read, done);
+    }
+
+    public <T> void readPinned(List<Cell> pinned, Call call, Function<Rows, T> read, Consumer<T> done) {
+        Cell.Pin pin = new Cell.Pin(call, proposals.written());
+        for (Cell cell : pinned) {
+            if (cell.pins == null) {
+                cell.pins = new ArrayList<>();
+            }
+            cell.pins.add(pin);
+        }
+        tenure.read(read, _ -> 0, result -> {
+            // The pin of a call that was answered meanwhile has kept nothing.
+            if (!call.isAnswered()) {
+                done.accept(result);
+            }
+            for (Cell cell : pinned) {
+                if (cell.pins != null) {
+                    cell.pins.remove(pin);
+                }
+                tidy(cell);
+            }
+        });
+    }
+
+    public Batch lock(Cell cell, Command.Builder command) {
+        if (Math.abs(context.clock.witnessed() - stampedMillis) >= STAMP_MILLIS) {
+            stampedMillis = context.clock.witnessed();
+            command.setMillis(stampedMillis);
+        }
+        Command lock = command.setLock(++lastLockNumber).build();
+        cell.lock = lock;
+        cell.lockedAt = context.now();
+        cell.lockBatch = proposals.add(new BucketCommand.Lock(lock), cell);
+        return cell.lockBatch;
+    }
+
+    /** The log entry has a copy of the request's bytes, and the node's limit on locks counts only one. */
+    private void shareBytes(Cell cell) {
+        if (cell.lock != null && cell.lockBatch.applied && bucket.lockBytes() >= MANY_LOCK_BYTES) {
+            cell.lock = Objects.requireNonNullElse(bucket.findLock(cell.lock.getLock()), cell.lock);
+            byKey.remove(cell.key);
+            cell.key = cell.lock.getKey();
+            byKey.put(cell.key, cell);
+        }
+    }
+
+    public boolean isObserved(Cell cell) {
+        return bucket.pending().concerns(cell.key);
+    }
+
+    /** For a secondary, or a lock whose outcome is known. */
+    public void commit(Cell cell, long commit) {
+        commit(cell, commit, 0, false);
+    }
+
+    /** For the primary. Nobody may rely on the commit until it is applied. */
+    public Batch decide(Cell cell, Request.Commit request) {
+        return commit(cell, request.getCommit(), request.getExcusal(), true);
+    }
+
+    private Batch commit(Cell cell, long commit, long excusal, boolean deciding) {
+        Command lock = Objects.requireNonNull(cell.lock);
+        if (isObserved(cell)) {
+            // A worker waits for the notification that applying it will make.
+            proposals.hurry();
+        }
+        BucketCommand command = new BucketCommand.Commit(lock.getLock(), commit, excusal);
+        return conclude(cell, command, lock.getStart(), commit, lock.hasValue() ? lock.getValue() : null, deciding);
+    }
+
+    /**
+     * Leaves a marker, lock or no lock, so that a late prewrite is refused. But every put that a full disk refuses is rolled
+     * back, so there a marker that neither ends a lock nor decides is left out. So it is for a long key, since the same goes for a full memory,
+     * unless its prewrite may be waiting for the disk. A late lock then expires, as if the rollback were lost.
+     */
+    public Batch rollBack(Cell cell, long start, boolean deciding) {
+        if (!deciding
+                && !cell.isLockedBy(start)
+                && ((isLong(cell.key) && cell.pins == null) || tenure.needsFullNode())) {
+            tidy(cell);
+            return cell.lastBatch;
+        }
+        long lock = cell.isLockedBy(start) ? cell.lockNumber() : 0;
+        BucketCommand command = lock != 0 && isLong(cell.key) && context.layout.featureLevel() >= UNLOCK_LEVEL
+                ? new BucketCommand.Unlock(start, lock)
+                : new BucketCommand.Rollback(cell.key, start, lock);
+        return conclude(cell, command, start, 0, null, deciding);
+    }
+
+    public static boolean isLong(ByteString key) {
+        return key.size() > SHORT_KEY_BYTES;
+    }
+
+    public void afterUnlock(Cell cell, Call call, Runnable action) {
+        if (cell.lockWaiters == null) {
+            cell.lockWaiters = new Waiters();
+        }
+        cell.lockWaiters.add(call, action);
+        want(cell);
+    }
+
+    public void onWanted(Consumer<Cell> listener) {
+        onWanted = listener;
+    }
+
+    /** Somebody is held up by the key's lock, if it has one. */
+    public void want(Cell cell) {
+        if (cell.lock != null && !cell.wanted) {
+            cell.wanted = true;
+            onWanted.accept(cell);
+        }
+    }
+
+    private Batch conclude(
+            Cell cell, BucketCommand command, long start, long commit, @Nullable ByteString value, boolean deciding) {
+        Batch batch = proposals.add(command, cell);
+        cell.outcomes = new Cell.Outcome(start, commit, value, batch, cell.outcomes);
+        recentWrites.record(cell.key, Math.max(start, commit));
+        if (deciding) {
+            cell.decidingBatch = batch;
+        }
+        Queue<Command> queued = queuedLocks.isEmpty() ? null : queuedLocks.get(cell.key);
+        if (cell.isLockedBy(start) && queued != null && !queued.isEmpty()) {
+            cell.lock = queued.remove();
+        } else if (cell.isLockedBy(start)) {
+            Waiters waiters = cell.lockWaiters;
+            cell.lock = null;
+            cell.lockWaiters = null;
+            cell.wanted = false;
+            if (waiters != null) {
+                waiters.release();
+            }
+            turns.unlocked(cell);
+        }
+        return batch;
+    }
+}

@@ -1,0 +1,81 @@
+package io.lhstore.core.txn.view;
+
+import io.lhstore.core.bucket.Availability;
+import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.runtime.Call;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.ReservedRows;
+import io.lhstore.protocol.request.Operation;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.protocol.wire.RestoreStep;
+import io.lhstore.protocol.wire.Table;
+
+/** Refuses the reads and prewrites that a bucket's rows can't answer for. What ends a transaction always passes. */
+public final class Gate {
+    /** Until then, older leaders would serve such a bucket anyway, and no refill could end its wait. */
+    private static final int LEFT_EMPTY_LEVEL = 4;
+
+    private final Bucket bucket;
+    private final Availability availability;
+    private final Context context;
+    private boolean shut;
+
+    public Gate(Bucket bucket, Context context) {
+        this.bucket = bucket;
+        availability = bucket.availability();
+        this.context = context;
+    }
+
+    /** For the rest of the tenure, whatever the log says so far. */
+    public void shut() {
+        shut = true;
+    }
+
+    public boolean isShut() {
+        return shut;
+    }
+
+    /** Whether it may have lost its data in a recovery of 0.2.0, and has yet to log that it awaits them. */
+    public boolean isLeftEmpty() {
+        return bucket.isLeftEmpty() && context.layout.featureLevel() >= LEFT_EMPTY_LEVEL;
+    }
+
+    private boolean isHalfRestored() {
+        return context.layout.restoreMark() == Table.RestoreMark.PRESENT;
+    }
+
+    /** If true, the call has been answered. */
+    public boolean refuses(Call call) {
+        boolean closed = shut
+                || availability.isClosed()
+                || isLeftEmpty()
+                || (isHalfRestored() && !call.request().getKey().equals(ReservedRows.RESTORE_MARK));
+        if (!closed && availability.horizon() == 0) {
+            return false;
+        }
+        Request request = call.request();
+        boolean reads = request.hasAskBacklog()
+                ? request.getAskBacklog().getList()
+                : Operation.of(request).stage() == Operation.Stage.READ;
+        // A writer that is shut out here may hold a lock elsewhere, which a restore waits for. So its locks must
+        // expire.
+        if (closed && (reads || request.hasPrewrite() || request.hasRenew())) {
+            call.reply(Code.RETRY, Groups.name(bucket.number()) + reason());
+            return true;
+        }
+        // A turn's timestamp is only its place in a queue.
+        return reads && !request.hasTurn() && SafePoint.refuses(call, availability.horizon(), context);
+    }
+
+    private String reason() {
+        if (isHalfRestored()) {
+            return " serves no keys, since a restore of 0.2.0 is unfinished: see `lhstore status`";
+        }
+        return shut || availability.step().getKind() == RestoreStep.Kind.CLOSED
+                ? " serves no keys until its restore is whole: `lhstore status` shows how far that is"
+                : " has lost its data: fill it with `lhstore recover --accept-loss --backup PLACE`, or open it with"
+                        + " `lhstore recover --open-empty`";
+    }
+}

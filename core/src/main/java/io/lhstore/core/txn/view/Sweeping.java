@@ -1,0 +1,73 @@
+package io.lhstore.core.txn.view;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.bucket.Availability;
+import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.SweepMarks;
+import io.lhstore.protocol.table.Deletions;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.RecoveryPlans;
+import io.lhstore.protocol.table.SweepPlans;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.SweepPlan;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.NullMarked;
+
+/** What sweeps, running or over, mean for a bucket's reads. */
+@NullMarked
+public final class Sweeping {
+    public static final Predicate<Version> NONE_HIDDEN = _ -> false;
+
+    private Sweeping() {}
+
+    /**
+     * The versions that a deletion had ended before the bucket was rebuilt without that. It answers no snapshot from
+     * before its rebuilding, so no reader may see them. Any thread may use the test.
+     */
+    static Predicate<Version> hidden(Bucket bucket, Layout table) {
+        if (bucket.doubt() == 0) {
+            return NONE_HIDDEN;
+        }
+        List<SweepPlan> deletions = RecoveryPlans.all(table.recovery())
+                .filter(plan -> plan.getTimestamp() != 0 && plan.getTimestamp() <= bucket.doubt())
+                .flatMap(plan -> plan.getDeletionsList().stream())
+                .toList();
+        return deletions.isEmpty()
+                ? NONE_HIDDEN
+                : version -> version.value() != null
+                        && deletions.stream()
+                                .anyMatch(deletion -> Deletions.took(deletion, version.key(), version.commit()));
+    }
+
+    /** Whether the lock of that key may yet change the ledger on which a sweep's page is based. */
+    public static boolean concerns(Request page, ByteString key) {
+        long job = page.getChanges().getFilter().getJob();
+        return job != 0
+                && SweepMarks.job(key) == job
+                && (SweepMarks.isTally(key) || Keys.ORDER.compare(Notices.subject(key), page.getKey()) >= 0);
+    }
+
+    /**
+     * Whether only a recovery has raised the horizon since a rewind began. Its rows then still have the old snapshot, less
+     * the writes that are lost, since the safe point waits for a rewind.
+     */
+    public static boolean outlasts(Request.Scan rewind, Availability availability) {
+        return availability.horizon() > rewind.getFilter().getPass()
+                && availability.step().getRound() < rewind.getFilter().getJob()
+                && availability.step().getTimestamp() < rewind.getSince();
+    }
+
+    /** Whether no step of it can commit any more. A table has the newest job, so one that is too old shows that. */
+    static boolean isOver(long job, Layout table) {
+        List<ClusterJob> jobs = table.jobs();
+        return jobs.stream().anyMatch(any -> any.getRound() >= job)
+                && jobs.stream()
+                        .noneMatch(any -> any.getId() == job
+                                && (SweepPlans.isRunning(any) || any.getSweep().getLease() >= table.fence()));
+    }
+}

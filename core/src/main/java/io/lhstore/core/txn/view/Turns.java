@@ -1,0 +1,176 @@
+package io.lhstore.core.txn.view;
+
+import io.lhstore.core.runtime.Call;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.Response.Code;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Advisory turns on contended keys, oldest ticket first. A transaction that takes its snapshot during its turn can't
+ * lose the key, so no round of a hot row is wasted. A turn lasts for as long as its holder renews it. Turns live in the
+ * leader's memory, and no promise rests on them.
+ */
+public final class Turns {
+    /** @param grantMet the last grant before the call arrived */
+    private record Waiter(Call call, long grantMet) {}
+
+    static final class Queue {
+        private final NavigableMap<Long, Waiter> waiting = new TreeMap<>();
+        private long holder;
+        private long expiresAt;
+        /** A random number that names the last grant. */
+        private long grant;
+
+        /** Set only while the lock of that grant's holder is being committed. */
+        private long spare;
+    }
+
+    private final Context context;
+    private final Consumer<Cell> onWanted;
+    private final Consumer<Cell> onIdle;
+    private final long turnMillis;
+    private final List<Cell> contended = new ArrayList<>();
+
+    Turns(Context context, Consumer<Cell> onWanted, Consumer<Cell> onIdle) {
+        this.onWanted = onWanted;
+        this.context = context;
+        this.onIdle = onIdle;
+        turnMillis = context.settings.get(Setting.TURN_MILLIS);
+    }
+
+    public void serve(Cell cell, Call call) {
+        long ticket = call.request().getTimestamp();
+        if (cell.turns == null) {
+            cell.turns = new Queue();
+            contended.add(cell);
+        }
+        Queue queue = cell.turns;
+        if (queue.holder == ticket) {
+            queue.holder = 0;
+        }
+        Waiter superseded = queue.waiting.remove(ticket);
+        if (superseded != null
+                && superseded.call.request().getId() != call.request().getId()) {
+            superseded.call.reply(Code.RETRY);
+        }
+        if (call.request().getTurn().getRelease()) {
+            call.reply(Code.OK);
+        } else {
+            if (cell.lock != null || isContended(cell)) {
+                context.hotRows.conflicts().count(cell.key);
+            }
+            queue.waiting.put(ticket, new Waiter(call, queue.grant));
+            onWanted.accept(cell);
+            refuseIfYielding(queue, ticket);
+            Long overtaken = queue.waiting.higherKey(ticket);
+            if (overtaken != null) {
+                refuseIfYielding(queue, overtaken);
+            }
+        }
+        grant(cell, queue);
+    }
+
+    /** One that holds other turns waits only at the head of a queue, and only for a younger holder. */
+    private static void refuseIfYielding(Queue queue, long ticket) {
+        Waiter waiter = queue.waiting.get(ticket);
+        if (waiter != null
+                && waiter.call.request().getTurn().getYielding()
+                && (queue.waiting.firstKey() < ticket || (queue.holder != 0 && queue.holder < ticket))) {
+            queue.waiting.remove(ticket);
+            waiter.call.reply(Code.CONFLICT);
+        }
+    }
+
+    /** It never gives a turn, since it may come after the commit that ended one. */
+    public void renew(@Nullable Cell cell, Call call) {
+        if (cell != null
+                && cell.turns != null
+                && cell.turns.holder == call.request().getTimestamp()) {
+            cell.turns.expiresAt = context.now() + turnMillis;
+        }
+        call.reply(Code.OK);
+    }
+
+    /**
+     * Whether a prewrite with this ticket, or 0 for none, must give way. An expired turn still counts against a younger
+     * holder: if it didn't, transactions that all outlast their turns would refuse each other for ever.
+     */
+    public static boolean excludes(Cell cell, long ticket) {
+        return cell.turns != null && cell.turns.holder != 0 && (ticket == 0 || ticket > cell.turns.holder);
+    }
+
+    /** Asking again keeps the place, since that goes by the ticket. */
+    public static void dropAnswered(Cell cell) {
+        if (cell.turns != null) {
+            cell.turns.waiting.values().removeIf(waiter -> waiter.call.isAnswered());
+        }
+    }
+
+    public static boolean isContended(Cell cell) {
+        return cell.turns != null && (cell.turns.holder != 0 || !cell.turns.waiting.isEmpty());
+    }
+
+    /**
+     * Call just before the lock is committed. The spare timestamp saves the next holder a trip to the oracle.
+     *
+     * <p>It was asked for after the grant that the commit names. So a waiter that came before that grant asked before
+     * the spare was issued, and may start at it. Only this tenure made the grant, and it commits the lock once, so no two
+     * transactions get the same spare.
+     */
+    public static void offerSpare(Cell cell, Request.Commit commit) {
+        if (cell.turns != null && commit.getGrant() != 0 && commit.getGrant() == cell.turns.grant) {
+            cell.turns.spare = commit.getSpare();
+        }
+    }
+
+    /** A turn is granted only on an unlocked key, so the lock that went was the holder's or an older one's. */
+    void unlocked(Cell cell) {
+        if (cell.turns != null) {
+            cell.turns.holder = 0;
+            grant(cell, cell.turns);
+            cell.turns.spare = 0;
+        }
+    }
+
+    public void tick() {
+        contended.removeIf(this::expire);
+    }
+
+    /** Returns true if the key is contended no more. */
+    private boolean expire(Cell cell) {
+        Queue queue = cell.turns;
+        if (queue != null && queue.holder != 0 && cell.lock == null && context.now() > queue.expiresAt) {
+            context.count(Counter.TURNS_EXPIRED);
+            unlocked(cell);
+        }
+        if (isContended(cell)) {
+            return false;
+        }
+        cell.turns = null;
+        onIdle.accept(cell);
+        return true;
+    }
+
+    private void grant(Cell cell, Queue queue) {
+        while (queue.holder == 0 && cell.lock == null && !queue.waiting.isEmpty()) {
+            Waiter next = queue.waiting.pollFirstEntry().getValue();
+            if (!next.call.isAnswered()) {
+                queue.holder = next.call.request().getTimestamp();
+                queue.expiresAt = context.now() + turnMillis;
+                context.count(Counter.TURNS);
+                long start = next.grantMet == queue.grant ? 0 : queue.spare;
+                queue.grant = context.random.nextLong() | 1;
+                next.call.reply(Response.newBuilder().setTimestamp(start).setGrant(queue.grant));
+            }
+        }
+    }
+}

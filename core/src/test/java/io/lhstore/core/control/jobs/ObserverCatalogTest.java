@@ -1,0 +1,24 @@
+package io.lhstore.core.control.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.Table;
+import org.junit.jupiter.api.Test;
+
+class ObserverCatalogTest {
+    @Test
+    void theLeaderThatEndsAnUpgradeRecordsBirthsFromThenOn() {
+        Layout layout = new Layout();
+        layout.apply(Table.newBuilder().setVersion(1).setFeatureLevel(3).build());
+        ObserverCatalog catalog = new ObserverCatalog(layout);
+        catalog.define(ObserverDefinition.newBuilder().setName("before").build());
+
+        layout.apply(
+                layout.since(1).toBuilder().setVersion(2).setFeatureLevel(4).build());
+        catalog.define(ObserverDefinition.newBuilder().setName("after").build());
+
+        assertThat(catalog.observers().getBirthsMap()).containsOnlyKeys("after");
+    }
+}

@@ -1,0 +1,93 @@
+package io.lhstore.protocol.request;
+
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.ReservedRows;
+import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.wire.Coordinate;
+import io.lhstore.protocol.wire.KeyName;
+import io.lhstore.protocol.wire.RequestOrBuilder;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The bounds of a request to a coordinator. Each step that it then takes is checked again, as any client's is. */
+final class CoordinateChecks {
+    private static final int READ_KEYS = 1024;
+
+    private CoordinateChecks() {}
+
+    static @Nullable String problem(RequestOrBuilder request) {
+        Coordinate order = request.getCoordinate();
+        boolean needsStart = order.hasCommit() || order.hasOutcome();
+        if ((needsStart || request.getTimestamp() != 0) && !Timestamps.isValid(request.getTimestamp())) {
+            return "the timestamp is out of range";
+        }
+        return switch (order.getStepCase()) {
+            case READ -> {
+                String problem = keys(order.getRead().getKeysList(), READ_KEYS);
+                yield problem != null ? problem : turns(order.getRead().getTurnsList(), order);
+            }
+            case PAGE -> page(order.getPage());
+            case COMMIT -> writes(order.getCommit().getWritesList());
+            case OUTCOME -> key(order.getOutcome().getPrimary());
+            case RELEASE -> turns(order.getRelease().getTurnsList(), order);
+            case ASK_ROOM -> key(order.getAskRoom().getKey());
+            case RENEW -> turns(order.getRenew().getTurnsList(), order);
+            case NODES, STEP_NOT_SET -> null;
+        };
+    }
+
+    private static @Nullable String turns(List<KeyName> keys, Coordinate order) {
+        return keys.isEmpty() || Timestamps.isValid(order.getTicket())
+                ? keys(keys, Limits.TURNS)
+                : "turns need a ticket";
+    }
+
+    private static @Nullable String page(Coordinate.Page page) {
+        if (page.getRow().size() > Limits.ROW_BYTES
+                || page.getRowPrefix().size() > Limits.ROW_BYTES
+                || page.getColumnPrefix().size() > Limits.COLUMN_BYTES) {
+            return Validation.MALFORMED_KEY;
+        }
+        boolean resumes = page.getResume().isEmpty() || page.getResume().size() >= Keys.POSITION_BYTES;
+        return resumes && page.getLimit() >= 0 ? null : "the page's resume or limit is malformed";
+    }
+
+    private static @Nullable String writes(List<Coordinate.Write> writes) {
+        if (writes.isEmpty() || writes.size() > Limits.TRANSACTION_KEYS + 1) {
+            return "a commit has from 1 to " + Limits.TRANSACTION_KEYS + " writes";
+        }
+        for (Coordinate.Write write : writes) {
+            if (key(write.getKey()) != null) {
+                return Validation.MALFORMED_KEY;
+            }
+            if (ReservedRows.isObserversRow(write.getKey().getRow())) {
+                return ReservedRows.OBSERVERS_ROW;
+            }
+            if (write.hasValue()
+                    && (write.getValue().isEmpty() || write.getValue().size() > Limits.STORED_VALUE_BYTES)) {
+                return "a value is not packed, or is over " + Limits.VALUE_BYTES + " bytes";
+            }
+        }
+        return null;
+    }
+
+    private static @Nullable String keys(List<KeyName> keys, int most) {
+        if (keys.size() > most) {
+            return "at most " + most + " keys here";
+        }
+        for (KeyName key : keys) {
+            if (key(key) != null) {
+                return Validation.MALFORMED_KEY;
+            }
+        }
+        return null;
+    }
+
+    private static @Nullable String key(KeyName key) {
+        boolean valid = key.getEncoded().isEmpty()
+                ? key.getRow().size() <= Limits.ROW_BYTES && key.getColumn().size() <= Limits.COLUMN_BYTES
+                : Keys.isValid(key.getEncoded());
+        return valid ? null : Validation.MALFORMED_KEY;
+    }
+}

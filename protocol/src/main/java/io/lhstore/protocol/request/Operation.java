@@ -1,0 +1,182 @@
+package io.lhstore.protocol.request;
+
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.RequestOrBuilder;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The table of all that a request can ask for, which nodes and clients share. A new operation takes a field in the
+ * schema, a line here, and a case in the service of its target.
+ */
+public enum Operation {
+    GET(Target.BUCKET, Stage.READ, Access.CLIENT, 1, Validation::keyed),
+    SCAN(Target.BUCKET, Stage.READ, Access.CLIENT, 1, Validation::scan),
+    CHANGES(Target.BUCKET, Stage.READ, Access.CLIENT, 3, Validation::changes),
+    TURN(Target.BUCKET, Stage.READ, Access.CLIENT, 1, Validation::keyed),
+    ASK_ROOM(Target.BUCKET, Stage.READ, Access.CLIENT, 4, Validation::askRoom),
+    PREWRITE(Target.BUCKET, Stage.LOCK, Access.CLIENT, 1, Validation::prewrite),
+    LOAD(Target.BUCKET, Stage.LOCK, Access.ADMIN, 3, Validation::load),
+    COMMIT(Target.BUCKET, Stage.FINISH, Access.CLIENT, 1, Validation::commit),
+    ROLLBACK(Target.BUCKET, Stage.FINISH, Access.CLIENT, 1, Validation::keyed),
+    CHECK(Target.BUCKET, Stage.OTHER, Access.CLIENT, 1, Validation::keyed),
+    RENEW(Target.BUCKET, Stage.OTHER, Access.CLIENT, 1, Validation::keyed),
+    RENEW_TURN(Target.BUCKET, Stage.OTHER, Access.CLIENT, 4, Validation::keyed),
+    ASK_BACKLOG(Target.BUCKET, Stage.READ, Access.CLIENT, 2, Validation::askBacklog),
+
+    TIMESTAMPS(Target.ORACLE, Stage.OTHER, Access.CLIENT, 1, Validation::timestamps),
+    ADVANCE_ORACLE(Target.ORACLE, Stage.OTHER, Access.ADMIN, 1, Validation::advanceOracle),
+
+    DRAIN(Target.CONTROL, Stage.OTHER, Access.ADMIN, 1, Validation::none),
+    HOLD(Target.CONTROL, Stage.OTHER, Access.ADMIN, 2, Validation::hold),
+    HOLD_DELETIONS(Target.CONTROL, Stage.OTHER, Access.ADMIN, 3, Validation::hold),
+    LIST_HOLDS(Target.CONTROL, Stage.OTHER, Access.CLIENT, 2, Validation::none),
+    UNDRAIN(Target.CONTROL, Stage.OTHER, Access.ADMIN, 1, Validation::none),
+    DEFINE_OBSERVER(Target.CONTROL, Stage.OTHER, Access.ADMIN, 2, Validation::defineObserver),
+    DROP_OBSERVER(Target.CONTROL, Stage.OTHER, Access.ADMIN, 2, Validation::none),
+    ENLIST(Target.CONTROL, Stage.READ, Access.CLIENT, 2, Validation::enlist),
+    REMOVE(Target.CONTROL, Stage.OTHER, Access.ADMIN, 1, Validation::none),
+
+    JOB(Target.CONTROL, Stage.OTHER, Access.ADMIN, 3, Validation::job),
+    CONFIGURE(Target.CONTROL, Stage.OTHER, Access.ADMIN, 2, Validation::configure),
+    CONFIRM_TABLE(Target.CONTROL, Stage.OTHER, Access.CLIENT, 4, Validation::fetchTable),
+    /** Its answer confirms all that went before it on the connection. */
+    PING(Target.NODE, Stage.FINISH, Access.CLIENT, 1, Validation::none),
+    FETCH_TABLE(Target.NODE, Stage.OTHER, Access.CLIENT, 1, Validation::fetchTable),
+    INSPECT(Target.NODE, Stage.OTHER, Access.CLIENT, 1, Validation::none),
+    TAKE_WORK(Target.NODE, Stage.OTHER, Access.CLIENT, 2, Validation::takeWork),
+    COORDINATE(Target.NODE, Stage.READ, Access.CLIENT, 3, CoordinateChecks::problem),
+    COORDINATE_COMMIT(Target.NODE, Stage.FINISH, Access.CLIENT, 3, CoordinateChecks::problem),
+    INIT(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::none),
+    ERRAND(Target.NODE, Stage.OTHER, Access.ADMIN, 2, Validation::none),
+    // At level 1, since a cluster that has lost a majority can't finish an upgrade.
+    RECOVER(Target.CONTROL, Stage.OTHER, Access.ADMIN, 1, Validation::recover),
+    REBUILD_CONTROL(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::rebuildControl),
+    RECOVERY_REPORT(Target.CONTROL, Stage.OTHER, Access.ADMIN, 1, Validation::fromNodesOnly),
+    ADOPT(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::none),
+    TRUST(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::none),
+
+    /** From a newer release. */
+    UNKNOWN(Target.NODE, Stage.OTHER, Access.CLIENT, 1, Validation::none);
+
+    /** Who serves it. */
+    public enum Target {
+        /** The leader of the key's bucket. */
+        BUCKET,
+        /** The oracle's leader. */
+        ORACLE,
+        /** The control group's leader. */
+        CONTROL,
+        /** The node that a client asks. It is never forwarded. */
+        NODE
+    }
+
+    /** Its part in a transaction. An overloaded node sheds reads first, then locks, and the rest last. */
+    public enum Stage {
+        /** May wait for a lock. */
+        READ,
+        LOCK,
+        /** Ends a transaction, so a client that closes waits for it. */
+        FINISH,
+        OTHER
+    }
+
+    /** The certificate that it takes, under TLS. */
+    public enum Access {
+        CLIENT,
+        ADMIN
+    }
+
+    private final Target target;
+    private final Stage stage;
+    private final Access access;
+    private final int featureLevel;
+
+    @SuppressWarnings("ImmutableEnumChecker") // Static methods only.
+    private final Function<RequestOrBuilder, @Nullable String> validation;
+
+    Operation(
+            Target target,
+            Stage stage,
+            Access access,
+            int featureLevel,
+            Function<RequestOrBuilder, @Nullable String> validation) {
+        this.target = target;
+        this.stage = stage;
+        this.access = access;
+        this.featureLevel = featureLevel;
+        this.validation = validation;
+    }
+
+    public static Operation of(RequestOrBuilder request) {
+        return switch (request.getOperationCase()) {
+            case GET -> GET;
+            case SCAN -> SCAN;
+            case CHANGES -> CHANGES;
+            case PREWRITE -> PREWRITE;
+            case COMMIT -> COMMIT;
+            case ROLLBACK -> ROLLBACK;
+            case CHECK -> CHECK;
+            case RENEW -> request.getRenew().getTurn() ? RENEW_TURN : RENEW;
+            case TURN -> TURN;
+            case ASK_ROOM -> ASK_ROOM;
+            case TIMESTAMPS -> TIMESTAMPS;
+            case FETCH_TABLE -> request.getFetchTable().getConfirmed() ? CONFIRM_TABLE : FETCH_TABLE;
+            case INSPECT -> INSPECT;
+            case TAKE_WORK -> TAKE_WORK;
+            case ENLIST -> ENLIST;
+            case ASK_BACKLOG -> ASK_BACKLOG;
+            case LOAD -> LOAD;
+            case COORDINATE -> request.getCoordinate().hasCommit() ? COORDINATE_COMMIT : COORDINATE;
+            case ADMIN -> of(request.getAdmin());
+            case OPERATION_NOT_SET -> request.getUnknownFields().isEmpty() ? PING : UNKNOWN;
+        };
+    }
+
+    private static Operation of(AdminRequest admin) {
+        return switch (admin.getActionCase()) {
+            case INIT -> INIT;
+            case DRAIN -> DRAIN;
+            case UNDRAIN -> UNDRAIN;
+            case REMOVE -> REMOVE;
+            case CONFIGURE -> CONFIGURE;
+            case TRUST -> TRUST;
+            case ADOPT -> ADOPT;
+            case DEFINE_OBSERVER -> DEFINE_OBSERVER;
+            case DROP_OBSERVER -> DROP_OBSERVER;
+            case RECOVER -> RECOVER;
+            case REBUILD_CONTROL -> REBUILD_CONTROL;
+            case RECOVERY_REPORT -> RECOVERY_REPORT;
+            case ADVANCE_ORACLE -> ADVANCE_ORACLE;
+            case HOLD ->
+                admin.getHold().getName().isEmpty()
+                        ? LIST_HOLDS
+                        : admin.getHold().getDeletionsOnly() ? HOLD_DELETIONS : HOLD;
+            case ERRAND -> ERRAND;
+            case JOB -> JOB;
+            case ACTION_NOT_SET -> UNKNOWN;
+        };
+    }
+
+    public Target target() {
+        return target;
+    }
+
+    public Stage stage() {
+        return stage;
+    }
+
+    public Access access() {
+        return access;
+    }
+
+    /** The {@link io.lhstore.protocol.table.FeatureLevel} from which a cluster takes it. */
+    public int featureLevel() {
+        return featureLevel;
+    }
+
+    /** What is wrong with a client's request for this operation, or null. */
+    public @Nullable String problem(RequestOrBuilder request) {
+        return validation.apply(request);
+    }
+}

@@ -1,0 +1,47 @@
+package io.lhstore.protocol.request;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.wire.SweepPlan;
+import org.jspecify.annotations.Nullable;
+
+/** One transaction of a sweep, as a node asks its {@link Coordinator} for it. It ends by one of the last four calls. */
+public interface SweepStep {
+    /** As the node knows it now. Only its lease changes during a step. */
+    SweepPlan plan();
+
+    long job();
+
+    /** Its transaction starts above this. */
+    long after();
+
+    /** Whether it leaves the keys whose locks have long been undecided. */
+    boolean skipsUndecided();
+
+    ByteString from();
+
+    long lastPosition();
+
+    int mostKeys();
+
+    /** Whether buckets take a trigger for a whole queue of that combiner. */
+    boolean mayNotify(String combiner);
+
+    /** So many reads or prewrites are about to be sent. */
+    void sending(int requests);
+
+    /**
+     * The next step begins at {@code resume}, which is null if all is done up to the last position.
+     *
+     * @param counted what the part's count rises by. With tallies, that is a bucket's whole count, at its end.
+     */
+    void succeeded(int keys, long counted, @Nullable ByteString resume);
+
+    /** It may or may not have committed. Either way, it can be taken again. */
+    void failed();
+
+    /** Nothing was done, since that lease is over. */
+    void lapsed(long lease);
+
+    /** The history that the sweep needs is gone. */
+    void doomed(String reason);
+}

@@ -1,0 +1,112 @@
+package io.lhstore.protocol.table;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.ClusterJob.State;
+import io.lhstore.protocol.wire.RecoveryPlan;
+import io.lhstore.protocol.wire.RestorePlan;
+import io.lhstore.protocol.wire.SweepPlan;
+import io.lhstore.protocol.wire.SweepPlan.Stage;
+import io.lhstore.protocol.wire.SweepTask;
+import io.lhstore.protocol.wire.SweepTask.Action;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Which deletions among a cluster's jobs must outlast the loss of a bucket's writes. */
+public final class Deletions {
+    private static final int FEATURE_LEVEL = 4;
+
+    private Deletions() {}
+
+    /** The plan, with those that had ended and that a survivor may lack. */
+    public static RecoveryPlan listedIn(RecoveryPlan plan, List<ClusterJob> jobs, int featureLevel) {
+        if (featureLevel < FEATURE_LEVEL) {
+            return plan;
+        }
+        List<SweepPlan> lost = standing(jobs)
+                .filter(job -> job.getState() == State.DONE && RecoveryPlans.mayLack(plan, job.getSweep()))
+                .map(Deletions::reach)
+                .distinct()
+                .toList();
+        List<SweepTask> undone = plan.getUndoneList().stream()
+                .filter(task ->
+                        lost.stream().noneMatch(deletion -> deletion.getTask().equals(task)))
+                .toList();
+        return plan.toBuilder()
+                .clearDeletions()
+                .addAllDeletions(lost)
+                .clearUndone()
+                .addAllUndone(undone)
+                .build();
+    }
+
+    /** As much of a deletion as {@link #took} needs. It is the same for each repetition. */
+    public static SweepPlan reach(ClusterJob job) {
+        return SweepPlan.newBuilder()
+                .setTask(ordered(job))
+                .setTimestamp(job.getSweep().getTimestamp())
+                .addAllRefills(job.getSweep().getRefillsList())
+                .build();
+    }
+
+    /** Whether a deletion that has ended leaves nothing of the value that the key got at that commit. */
+    public static boolean took(SweepPlan deletion, ByteString key, long commit) {
+        return (commit < deletion.getTimestamp() || deletion.getRefillsList().contains(commit))
+                && SweepPlans.takes(deletion.getTask(), key);
+    }
+
+    /** Whether the refill does not load that key. The commit is the one in the backup, or 0 if that is unknown. */
+    public static boolean leavesOut(RestorePlan refill, ByteString key, long commit) {
+        return refill.getDeletionsList().stream().anyMatch(task -> SweepPlans.takes(task, key))
+                || (commit != 0
+                        && refill.getStraddlingList().stream().anyMatch(deletion -> took(deletion, key, commit)));
+    }
+
+    /** The deletions that nobody has stopped, and whose keys no rewind may have brought back. */
+    public static Stream<ClusterJob> standing(List<ClusterJob> jobs) {
+        List<ClusterJob> rewinds =
+                jobs.stream().filter(job -> does(job, Action.REWIND)).toList();
+        return jobs.stream()
+                .filter(job -> does(job, Action.DELETE) && job.getSweep().getStage() != Stage.STOPPING)
+                .filter(job -> rewinds.stream().noneMatch(rewind -> mayUndo(rewind, job.getSweep())));
+    }
+
+    /** Whether the cluster's keys descend from a time after its end. Each whole restore leads back to its backup. */
+    public static boolean outlasts(SweepPlan deletion, List<ClusterJob> jobs) {
+        List<RestorePlan> newestFirst = jobs.stream()
+                .filter(Restorations::hasOpenedWhole)
+                .map(ClusterJob::getRestore)
+                .filter(restore -> restore.getTimestamp() >= deletion.getTimestamp())
+                .sorted(Comparator.comparingLong(RestorePlan::getTimestamp).reversed())
+                .toList();
+        long until = Long.MAX_VALUE;
+        for (RestorePlan restore : newestFirst) {
+            if (restore.getTimestamp() < until) {
+                until = restore.getOwn() ? restore.getBackupTimestamp() : 0;
+            }
+        }
+        return SweepPlans.end(deletion) <= until;
+    }
+
+    private static boolean mayUndo(ClusterJob rewind, SweepPlan deletion) {
+        SweepTask task = rewind.getSweep().getTask();
+        return task.getTo() < SweepPlans.end(deletion)
+                && (rewind.getState() == State.RUNNING || SweepPlans.end(rewind.getSweep()) > deletion.getTimestamp())
+                && overlap(task.getRowPrefix(), deletion.getTask().getRowPrefix())
+                && overlap(task.getColumnPrefix(), deletion.getTask().getColumnPrefix());
+    }
+
+    private static boolean overlap(ByteString prefix, ByteString other) {
+        return prefix.startsWith(other) || other.startsWith(prefix);
+    }
+
+    private static boolean does(ClusterJob job, Action action) {
+        return job.getSweep().getTask().getAction() == action
+                && !job.getSweep().getTask().getDryRun();
+    }
+
+    public static SweepTask ordered(ClusterJob job) {
+        return job.getSweep().getTask().toBuilder().clearAgain().build();
+    }
+}

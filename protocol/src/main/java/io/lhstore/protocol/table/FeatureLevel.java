@@ -1,0 +1,33 @@
+package io.lhstore.protocol.table;
+
+import io.lhstore.protocol.wire.Member;
+
+/**
+ * What the nodes of a cluster may log and send. A node understands all of its own level at any time, but uses it only
+ * once the cluster has that level, which the control group raises when every member supports it. It never falls.
+ *
+ * <p>A new meaning in a bucket's log takes a new kind of command, never a new field of an old kind. An older node then
+ * stops at it, where it would ignore the field and go wrong.
+ */
+public final class FeatureLevel {
+    /** The highest that this release supports. */
+    public static final int SUPPORTED = 4;
+
+    private FeatureLevel() {}
+
+    /** The level in a field of a message. Level 1 had no such fields. */
+    public static int of(int field) {
+        return Math.max(1, field);
+    }
+
+    /** Why something of that level is refused. */
+    public static String advice(int level) {
+        return "this needs feature level " + level + ": finish upgrading the nodes";
+    }
+
+    /** Whether no member keeps the cluster from that level, so that it has it or is about to. */
+    public static boolean isSupportedByAll(int level, Layout layout) {
+        return layout.members().stream()
+                .allMatch(member -> member.getState() == Member.State.REMOVED || of(member.getFeatureLevel()) >= level);
+    }
+}

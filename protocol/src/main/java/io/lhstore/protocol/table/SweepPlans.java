@@ -1,0 +1,101 @@
+package io.lhstore.protocol.table;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.CombinerQueues;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.ReservedRows;
+import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.ClusterJobOrBuilder;
+import io.lhstore.protocol.wire.SweepPlan;
+import io.lhstore.protocol.wire.SweepTask;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** What nodes and commands alike read from the record of a sweep. */
+public final class SweepPlans {
+    /** Every delta of the table carries the prefixes. */
+    private static final int PREFIX_BYTES = 1024;
+
+    private static final long SHORTEST_AGE_MILLIS = 1000;
+    private static final long LONGEST_AGE_MILLIS = Duration.ofDays(36_525).toMillis();
+
+    private SweepPlans() {}
+
+    public static boolean isRunning(ClusterJobOrBuilder job) {
+        return job.hasSweep() && job.getState() == ClusterJob.State.RUNNING;
+    }
+
+    public static boolean isRule(SweepTask task) {
+        return task.getAction() == SweepTask.Action.EXPIRE && !task.getDryRun();
+    }
+
+    /** Whether only one of the two may run at a time. */
+    public static boolean areRivals(SweepTask one, SweepTask other) {
+        return one.equals(other)
+                || (isRule(one) && isRule(other) && one.getName().equals(other.getName()));
+    }
+
+    /** Whether a sweep that runs does that task, and is not stopping. */
+    public static boolean goesOnWith(SweepPlan running, SweepTask task) {
+        return running.getTask().equals(task) && running.getStage() != SweepPlan.Stage.STOPPING;
+    }
+
+    /** Nothing of it has committed above this so far. */
+    public static long end(SweepPlan plan) {
+        return plan.getEnded() != 0 ? plan.getEnded() : plan.getLease();
+    }
+
+    /** Whether it had begun before that snapshot, and may have committed more since. */
+    public static boolean wasUnderWay(SweepPlan plan, long snapshot) {
+        return plan.getTimestamp() != 0 && plan.getTimestamp() < snapshot && snapshot < end(plan);
+    }
+
+    /** Whether the pass is for a key that was last written then. */
+    public static boolean covers(SweepPlan plan, long commit) {
+        return commit < plan.getWrittenBefore() || plan.getRefillsList().contains(commit);
+    }
+
+    /** Above every commit that it {@link #covers}. */
+    public static long bound(SweepPlan plan) {
+        return plan.getRefillsList().stream()
+                .mapToLong(refill -> refill + 1)
+                .reduce(plan.getWrittenBefore(), Math::max);
+    }
+
+    /** Whether the task may change that key. A combiner's queue has additions for any keys, so its prefix must name it. */
+    public static boolean takes(SweepTask task, ByteString key) {
+        int columnAt = Keys.HEADER_BYTES + Keys.rowLength(key);
+        ByteString row = key.substring(Keys.HEADER_BYTES, columnAt);
+        return row.startsWith(task.getRowPrefix())
+                && key.substring(columnAt).startsWith(task.getColumnPrefix())
+                && (!CombinerQueues.includes(row) || CombinerQueues.includes(task.getRowPrefix()))
+                && !Notices.isInternal(key)
+                && !ReservedRows.isStandIn(key);
+    }
+
+    /** What is wrong with the task, or null. */
+    public static @Nullable String problem(SweepTask task) {
+        int prefixBytes =
+                Math.max(task.getRowPrefix().size(), task.getColumnPrefix().size());
+        if (prefixBytes > PREFIX_BYTES) {
+            return "a sweep's prefix has at most " + PREFIX_BYTES + " bytes";
+        } else if (prefixBytes == 0 && task.getAction() != SweepTask.Action.BACKFILL) {
+            return "this needs a row prefix or a column prefix that is not empty";
+        }
+        String badName = Notices.isName(task.getName())
+                ? null
+                : "a name is 1 to " + Notices.LONGEST_NAME + " ASCII letters, digits or signs";
+        return switch (task.getAction()) {
+            case DELETE -> null;
+            case REWIND -> Timestamps.isValid(task.getTo()) ? null : task.getTo() + " is not a timestamp";
+            case EXPIRE ->
+                task.getAfterMillis() >= SHORTEST_AGE_MILLIS && task.getAfterMillis() <= LONGEST_AGE_MILLIS
+                        ? badName
+                        : "keys expire after a second to a hundred years";
+            case BACKFILL -> badName;
+            case NONE, UNRECOGNIZED -> "this node does not know that kind of sweep";
+        };
+    }
+}

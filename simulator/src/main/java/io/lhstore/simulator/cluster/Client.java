@@ -1,0 +1,130 @@
+package io.lhstore.simulator.cluster;
+
+import static io.lhstore.simulator.world.World.MILLI;
+
+import io.lhstore.checker.History;
+import io.lhstore.client.engine.Engine;
+import io.lhstore.client.engine.calls.KnownCluster;
+import io.lhstore.client.engine.calls.Options;
+import io.lhstore.client.engine.calls.Transport;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.world.Dice;
+import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Latency;
+import io.lhstore.simulator.world.Loop;
+import io.lhstore.simulator.world.Processor;
+import io.lhstore.simulator.world.Sockets;
+import io.lhstore.simulator.world.Wires;
+import io.lhstore.simulator.world.Wires.Port;
+import io.lhstore.simulator.world.World;
+import java.util.concurrent.CompletableFuture;
+
+/** A process that runs the production client {@link Engine}. */
+public final class Client implements Wires.Endpoint, Transport {
+    public final Engine engine;
+    public final History history;
+    public final World world;
+    public final Loop loop;
+    public final Port port;
+    public final SnapshotPromise promise;
+
+    private final Cluster cluster;
+    private final Sockets sockets;
+    private final String name;
+    /** A dead process refuses connections; a machine without power says nothing. */
+    private final boolean seesRefusals;
+
+    private long alarm = Long.MAX_VALUE;
+
+    /** How many hosts there were when it began, or last heard from one. It can't know of any later one. */
+    private int knowableHosts;
+
+    public Client(Cluster cluster, History history, String name, Options options) {
+        this.cluster = cluster;
+        this.history = history;
+        this.name = name;
+        this.world = cluster.world;
+        this.promise = new SnapshotPromise(world);
+        Dice dice = world.newDice();
+        this.engine = new Engine(new KnownCluster(cluster.addresses()), options, dice.nextLong(), this);
+        this.loop = new Loop(world, dice, Latency.steady(20), this::flush);
+        this.port = cluster.wires.attach(name, this);
+        this.sockets = new Sockets(loop, cluster.wires, port);
+        this.seesRefusals = dice.nextBoolean();
+        this.knowableHosts = cluster.hosts().size();
+    }
+
+    /** Whether every node that it could know of is gone for good. */
+    public boolean isStranded() {
+        return cluster.hosts().stream().limit(knowableHosts).allMatch(Host::isDestroyed);
+    }
+
+    /** Every use of the engine starts from here. */
+    public void submit(Runnable input) {
+        loop.submit(timed(input));
+    }
+
+    private Runnable timed(Runnable input) {
+        long due = world.now();
+        return () -> {
+            promise.waited(due);
+            engine.tick(world.now() / MILLI);
+            input.run();
+        };
+    }
+
+    /** Completes on this client's thread, or never if the client dies. */
+    public CompletableFuture<Void> sleep(long duration) {
+        CompletableFuture<Void> woken = new CompletableFuture<>();
+        world.after(duration, () -> submit(() -> woken.complete(null)));
+        return woken;
+    }
+
+    private void flush() {
+        engine.flush();
+        long due = engine.nextTick();
+        if (due < alarm) {
+            alarm = due;
+            world.after(Math.max(1, due * MILLI - world.now()), () -> {
+                if (alarm == due) {
+                    submit(() -> alarm = Long.MAX_VALUE);
+                }
+            });
+        }
+    }
+
+    @Override
+    public void send(String address, Frame frame) {
+        promise.sent(frame);
+        sockets.send(address, frame);
+        if (seesRefusals && !cluster.host(address).isUp()) {
+            world.after(MILLI, () -> submit(() -> engine.disconnected(address, "connection refused")));
+        }
+    }
+
+    @Override
+    public void close(String address) {}
+
+    @Override
+    public String name() {
+        return name;
+    }
+
+    @Override
+    public void reset(String address) {
+        submit(() -> engine.disconnected(address, "connection reset"));
+    }
+
+    @Override
+    public void arrive(Port from, Frame frame) {
+        knowableHosts = cluster.hosts().size();
+        promise.received(frame);
+        for (Response response : frame.getResponsesList()) {
+            history.forwarded(name, response.getForwards());
+        }
+        loop.submit(
+                timed(() -> engine.receive(((Host) from.endpoint()).self().getAddress(), frame)),
+                Processor.toReceive(frame));
+    }
+}

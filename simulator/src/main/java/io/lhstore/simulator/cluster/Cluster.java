@@ -1,0 +1,240 @@
+package io.lhstore.simulator.cluster;
+
+import static io.lhstore.simulator.world.World.MILLI;
+import static io.lhstore.simulator.world.World.SECOND;
+
+import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.Surroundings;
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.table.FeatureLevel;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.NodeInfo;
+import io.lhstore.protocol.wire.Parameters;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.world.Dice;
+import io.lhstore.simulator.world.Hardware;
+import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Violation;
+import io.lhstore.simulator.world.Wires;
+import io.lhstore.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The machines of one run, as an operator sees them. */
+public final class Cluster {
+    /** How long a healed cluster may take over each thing that is demanded of it. */
+    public static final long PATIENCE = 60 * World.SECOND;
+
+    private static final int SEEDS = 8;
+    private static final long POLL = 150 * MILLI;
+
+    public final World world;
+    public final Wires wires;
+    public final Probe probe;
+    /** The newest table that any node has shown the operator. */
+    public final Layout layout = new Layout();
+
+    private final Dice dice;
+    private final Settings settings;
+    private final Supplier<Hardware> hardware;
+    private final List<Host> hosts = new ArrayList<>();
+    private final int nodesPerMachine;
+    private final int zones;
+    private final Durability durability = new Durability();
+    private final List<Host> spared = new ArrayList<>();
+    private Consumer<RowChange> rowWitness = change -> {};
+    private BiConsumer<Host, ClusterJob> carrier = (host, job) -> {};
+
+    /** How many clients each node is told that it has. */
+    public int crowd;
+
+    public Cluster(World world, Settings settings, Supplier<Hardware> hardware, int nodesPerMachine, int zones) {
+        this.world = world;
+        this.wires = new Wires(world);
+        this.probe = new Probe(wires);
+        this.dice = world.newDice();
+        this.settings = settings;
+        this.nodesPerMachine = nodesPerMachine;
+        this.zones = zones;
+        this.hardware = hardware;
+        wires.tap(durability::sent);
+    }
+
+    /** Starts a node, which joins by itself if the cluster exists. */
+    public Host add(Member.Role role) {
+        return add(role, FeatureLevel.SUPPORTED);
+    }
+
+    public Host add(Member.Role role, int featureLevel) {
+        int number = hosts.size() + 1;
+        Member self = Member.newBuilder()
+                .setAddress(address(number))
+                .setMachine("machine-" + number / nodesPerMachine)
+                .setZone("zone-" + number / nodesPerMachine % zones)
+                .setRole(role)
+                .setFeatureLevel(featureLevel)
+                .build();
+        Host host = new Host(world, wires, self, this::seeds, settings, hardware.get());
+        hosts.add(host);
+        host.setRowWitness(change -> rowWitness.accept(change));
+        host.setWitness(batch -> durability.synced(host.port(), batch));
+        host.setSurroundings(new Surroundings() {
+            @Override
+            public long busyMicros() {
+                return host.busyMicros();
+            }
+
+            @Override
+            public int clients() {
+                return crowd;
+            }
+
+            @Override
+            public void carry(ClusterJob job) {
+                carrier.accept(host, job);
+            }
+        });
+        host.start();
+        return host;
+    }
+
+    /** Does what a node's process does for a job that the node is to carry on. */
+    public void whenCarrying(BiConsumer<Host, ClusterJob> process) {
+        carrier = process;
+    }
+
+    /** Starts a second process as that node, on an empty disk. The address leads to it, but it is none of the hosts. */
+    public Host twin(Host older) {
+        older.expectTwin();
+        Host twin = new Host(world, wires, older.self(), this::seeds, settings, hardware.get());
+        twin.setWitness(batch -> durability.synced(twin.port(), batch));
+        twin.start();
+        return twin;
+    }
+
+    public void watchRows(Consumer<RowChange> witness) {
+        rowWitness = rowWitness.andThen(witness);
+    }
+
+    /** The operator keeps the list to join current. */
+    private List<String> seeds() {
+        return hosts.stream()
+                .filter(host -> !host.isDestroyed())
+                .map(host -> host.self().getAddress())
+                .limit(SEEDS)
+                .toList();
+    }
+
+    private static String address(int number) {
+        return "n" + number + ":7400";
+    }
+
+    /** Makes a cluster of the nodes so far, and returns once the first has agreed. */
+    public void init(Parameters.Builder parameters) {
+        durability.expect(parameters.getReplicas());
+        AdminRequest.Init.Builder init =
+                AdminRequest.Init.newBuilder().setParameters(parameters.setCluster(dice.nextLong() | 1));
+        for (Host host : hosts) {
+            init.addMembers(host.self().toBuilder().setId(init.getMembersCount() + 1));
+        }
+        List<Response> answers = new ArrayList<>();
+        for (int i = 0; i < 500 && answers.isEmpty(); i++) {
+            probe.ask(
+                    hosts.getFirst(),
+                    Request.newBuilder().setAdmin(AdminRequest.newBuilder().setInit(init)),
+                    answer -> {
+                        if (answer.getCode() != Response.Code.RETRY) {
+                            answers.add(answer);
+                        }
+                    });
+            world.runUntil(() -> !answers.isEmpty(), 20 * MILLI);
+        }
+        Violation.unless(
+                !answers.isEmpty() && answers.getFirst().getCode() == Response.Code.OK, () -> "init got " + answers);
+        followTable();
+        world.runUntil(() -> layout.version() > 0, 10 * SECOND);
+    }
+
+    private void followTable() {
+        probe.ask(
+                dice.pick(hosts),
+                Request.newBuilder()
+                        .setFetchTable(Request.FetchTable.newBuilder().setSince(layout.version())),
+                response -> layout.apply(response.getTable()));
+        world.after(POLL, this::followTable);
+    }
+
+    /** A rebuilt group acknowledges writes while it has only one replica. */
+    public void expectLoneReplicas() {
+        durability.expect(1);
+    }
+
+    public void admin(Host host, AdminRequest.Builder request) {
+        probe.ask(host, Request.newBuilder().setAdmin(request), response -> {});
+    }
+
+    /** Counts the host as gone, unless too few would then be left to hold every replica. */
+    public boolean spare(Host host) {
+        long others = hosts.stream()
+                .filter(other -> other.self().getRole() == Member.Role.ANY && !other.equals(host))
+                .filter(other -> !spared.contains(other))
+                .count();
+        return others >= layout.parameters().getReplicas() && spared.add(host);
+    }
+
+    public boolean isSpared(Host host) {
+        return spared.contains(host);
+    }
+
+    public List<Host> hosts() {
+        return List.copyOf(hosts);
+    }
+
+    public List<Host> running() {
+        return hosts.stream().filter(Host::isUp).toList();
+    }
+
+    public List<String> addresses() {
+        return hosts.stream().map(host -> host.self().getAddress()).toList();
+    }
+
+    public Host host(int id) {
+        return host(Objects.requireNonNull(layout.member(id)).getAddress());
+    }
+
+    public Host host(String address) {
+        return hosts.get(Integer.parseInt(address.substring(1, address.indexOf(':'))) - 1);
+    }
+
+    /** The table's entry for the host, once it has joined. */
+    public Optional<Member> member(Host host) {
+        return layout.members().stream()
+                .filter(member -> member.getAddress().equals(host.self().getAddress()))
+                .reduce((older, newer) -> newer);
+    }
+
+    /** The running node that leads the group in the highest term. */
+    public Optional<Host> leader(int group) {
+        Host leader = null;
+        long term = 0;
+        for (Host host : running()) {
+            NodeInfo info = host.inspect();
+            for (NodeInfo.Replica replica : info.getReplicasList()) {
+                if (replica.getGroup() == group && info.getLeadsList().contains(group) && replica.getTerm() > term) {
+                    leader = host;
+                    term = replica.getTerm();
+                }
+            }
+        }
+        return Optional.ofNullable(leader);
+    }
+}

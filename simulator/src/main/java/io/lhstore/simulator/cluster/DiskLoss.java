@@ -1,0 +1,125 @@
+package io.lhstore.simulator.cluster;
+
+import static io.lhstore.simulator.world.World.MILLI;
+
+import io.lhstore.protocol.Groups;
+import io.lhstore.simulator.world.Dice;
+import io.lhstore.simulator.world.Disk;
+import io.lhstore.simulator.world.Host;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The faults in which nodes forget, kept within the guarantee: one strike at a time, until they are proven again. */
+public final class DiskLoss {
+    static final Set<Fault> FAULTS =
+            EnumSet.of(Fault.EMPTY_DISK, Fault.EMPTY_DISKS, Fault.OLD_DISK, Fault.BIT_FLIP, Fault.DESTRUCTION);
+
+    private final Cluster cluster;
+    private final Dice dice;
+    private final Map<String, List<Disk>> copies = new HashMap<>();
+    private final List<Host> suspects;
+    private @Nullable Host forgetful;
+    private boolean severalEmptied;
+
+    public DiskLoss(Cluster cluster) {
+        this.cluster = cluster;
+        this.dice = cluster.world.newDice();
+        this.suspects = new ArrayList<>(cluster.hosts());
+    }
+
+    public void keepCopying() {
+        copy(dice.pick(cluster.hosts()));
+        cluster.world.after(dice.scaled(50 * MILLI, 1000 * MILLI), this::keepCopying);
+    }
+
+    void copy(Host host) {
+        if (!host.isDamaged()) {
+            copies.computeIfAbsent(host.name(), name -> new ArrayList<>())
+                    .add(host.disk().copy());
+        }
+    }
+
+    /** Returns false if the guarantee or the size of the cluster does not allow it now. */
+    public boolean strike(Fault fault, Host host) {
+        if (!host.equals(forgetful) && !hasRecovered()) {
+            return false;
+        }
+        List<Disk> old = copies.getOrDefault(host.name(), List.of());
+        if ((fault == Fault.OLD_DISK && old.isEmpty()) || (fault == Fault.DESTRUCTION && !cluster.spare(host))) {
+            return false;
+        }
+        forgetful = host;
+        suspects.add(host);
+        if (fault == Fault.BIT_FLIP) {
+            host.damage(dice.nextBoolean());
+            return true;
+        }
+        host.crash();
+        if (fault == Fault.DESTRUCTION) {
+            host.destroy();
+        } else if (fault == Fault.EMPTY_DISK) {
+            host.replaceDisk(Disk.empty());
+        } else {
+            host.replaceDisk((dice.nextBoolean() ? old.getLast() : dice.pick(old)).copy());
+        }
+        return true;
+    }
+
+    /** Returns the nodes, which are stopped. There are none if another loss is still being made good. */
+    public List<Host> emptySeveral() {
+        if (!hasRecovered() || cluster.hosts().stream().anyMatch(Host::isDestroyed)) {
+            return List.of();
+        }
+        int group = dice.between(Groups.ORACLE, cluster.layout.buckets() - 1);
+        List<Host> holders = new ArrayList<>(
+                cluster.layout.replicas(group).stream().map(cluster::host).toList());
+        List<Host> emptied = new ArrayList<>();
+        // Some node must be left to know of the cluster.
+        long members = cluster.running().stream()
+                .filter(host -> host.inspect().getTableVersion() > 0)
+                .count();
+        int most = (int) Math.min(holders.size(), members - 1);
+        for (int left = Math.min(most, dice.oneOf(2, 2, 2, 3, 5)); left > 0; left--) {
+            emptied.add(holders.remove(dice.nextInt(holders.size())));
+        }
+        for (Host host : emptied) {
+            host.crash();
+            host.replaceDisk(Disk.empty());
+        }
+        suspects.addAll(emptied);
+        forgetful = null;
+        severalEmptied = true;
+        return emptied;
+    }
+
+    public boolean hasEmptiedSeveral() {
+        return severalEmptied;
+    }
+
+    /** With a machine gone or emptied, a restart of another can make groups wait until an operator vouches for disks. */
+    public void trustSurvivors() {
+        if (forgetful != null && forgetful.isDestroyed()) {
+            Advice.trust(cluster, cluster.running());
+        } else if (!suspects.isEmpty() && (forgetful != null || severalEmptied)) {
+            Advice.trustBesideEmptied(cluster, host -> !host.equals(forgetful));
+        }
+    }
+
+    /** A new cluster's disks are all empty, so at first every node must be proven. */
+    private boolean hasRecovered() {
+        // A node that is down may hold the only record of a configuration.
+        if (!suspects.isEmpty() && cluster.hosts().stream().allMatch(host -> host.isUp() || host.isDestroyed())) {
+            Health health = new Health(cluster);
+            suspects.removeIf(host -> !host.isDamaged()
+                    && cluster.member(host)
+                            .filter(member -> health.isProvenEverywhere(member.getId()))
+                            .isPresent());
+        }
+        return suspects.isEmpty();
+    }
+}

@@ -1,0 +1,249 @@
+package io.lhstore.simulator.load;
+
+import static io.lhstore.simulator.world.World.MILLI;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.checker.Attempt;
+import io.lhstore.client.CommitUnknownException;
+import io.lhstore.client.Outcome;
+import io.lhstore.client.SnapshotTooOldException;
+import io.lhstore.client.engine.CommitStage;
+import io.lhstore.client.engine.Engine;
+import io.lhstore.client.engine.Mishaps;
+import io.lhstore.client.engine.Txn;
+import io.lhstore.client.engine.Writes;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.cluster.Client;
+import io.lhstore.simulator.world.FrameText;
+import io.lhstore.simulator.world.Violation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One snapshot or attempt, told to the history checker as it goes. Keys are written row/column; reads come first. */
+public final class Recorded {
+    private final Client client;
+    private final Txn txn;
+    private final Attempt attempt;
+    private final Writes writes = new Writes();
+    private @Nullable CompletableFuture<Long> start;
+
+    /** When it was begun, unless it is at a given timestamp. */
+    private @Nullable Long askedAt;
+
+    private Recorded(Client client, Txn txn, Attempt attempt) {
+        this.client = client;
+        this.txn = txn;
+        this.attempt = attempt;
+    }
+
+    public static Recorded begin(Client client, boolean rerunnable) {
+        Txn txn = rerunnable ? client.engine.beginRerunnable() : client.engine.begin();
+        return new Recorded(client, txn, client.history.begin(client.name())).askedAt(client.world.now());
+    }
+
+    private Recorded askedAt(long time) {
+        askedAt = time;
+        return this;
+    }
+
+    private void judge(@Nullable Throwable failure) {
+        boolean tooOld = Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .anyMatch(SnapshotTooOldException.class::isInstance);
+        if (tooOld && askedAt != null && client.promise.holdsFor(askedAt)) {
+            String complaint = "%s of %s was too old after being open for %d ms: %s"
+                    .formatted(attempt, client.name(), (client.world.now() - askedAt) / MILLI, failure);
+            // Outside the future, which would swallow what is thrown.
+            client.world.after(0, () -> Violation.unless(false, () -> complaint));
+        }
+    }
+
+    public static CompletableFuture<Recorded> at(Client client, long timestamp) {
+        return client.engine.snapshotAt(timestamp).thenApply(txn -> {
+            Recorded snapshot = new Recorded(client, txn, client.history.beginAt(client.name(), timestamp));
+            snapshot.start = txn.start();
+            return snapshot;
+        });
+    }
+
+    public static ByteString encode(String key) {
+        int slash = key.indexOf('/');
+        return Keys.encode(
+                key.substring(0, slash).getBytes(UTF_8),
+                key.substring(slash + 1).getBytes(UTF_8));
+    }
+
+    public CompletableFuture<Long> start() {
+        if (start == null) {
+            start = txn.start().thenApply(timestamp -> {
+                attempt.started(timestamp);
+                if (askedAt != null) {
+                    client.promise.waited(askedAt);
+                }
+                return timestamp;
+            });
+        }
+        return start;
+    }
+
+    /** The read comes first, as from a real caller, so that it can use the oracle's preview. */
+    private <T> CompletableFuture<T> afterStart(CompletableFuture<T> read) {
+        return start().thenCompose(started -> read).whenComplete((result, failure) -> judge(failure));
+    }
+
+    /** The keys that are present. */
+    public CompletableFuture<Map<String, String>> get(List<String> keys) {
+        return afterStart(txn.get(keys.stream().map(Recorded::encode).toList())).thenApply(values -> {
+            Map<String, String> present = new TreeMap<>();
+            for (int i = 0; i < keys.size(); i++) {
+                String key = keys.get(i);
+                values.get(i).ifPresent(value -> present.put(key, value.toStringUtf8()));
+                attempt.read(key, present.get(key));
+            }
+            return present;
+        });
+    }
+
+    public CompletableFuture<List<Map.Entry<String, String>>> list(String prefix, int pageSize) {
+        return pages(encode(prefix), encode(prefix), pageSize, new ArrayList<>())
+                .thenApply(entries -> {
+                    attempt.listed(prefix, entries);
+                    return entries;
+                });
+    }
+
+    public CompletableFuture<List<Map.Entry<String, String>>> scan(int pageSize) {
+        return pages(ByteString.EMPTY, Keys.startOf(0), pageSize, new ArrayList<>())
+                .thenApply(entries -> {
+                    attempt.scanned(entries);
+                    return entries;
+                });
+    }
+
+    /** All the keys of this snapshot, as they were learned some other way. */
+    void saw(Map<String, String> keys) {
+        attempt.scanned(List.copyOf(keys.entrySet()));
+    }
+
+    private CompletableFuture<List<Map.Entry<String, String>>> pages(
+            ByteString prefix, ByteString from, int pageSize, List<Map.Entry<String, String>> entries) {
+        return afterStart(txn.scan(prefix, from, pageSize)).thenCompose(page -> {
+            for (Response.Entry entry : page.entries()) {
+                if (!Sweeping.owns(entry.getKey())) {
+                    entries.add(Map.entry(
+                            FrameText.key(entry.getKey()), entry.getValue().toStringUtf8()));
+                }
+            }
+            return page.resume().isEmpty()
+                    ? CompletableFuture.completedFuture(entries)
+                    : pages(prefix, page.resume(), pageSize, entries);
+        });
+    }
+
+    /** A null value deletes. */
+    public Recorded write(String key, @Nullable String value) {
+        attempt.write(key, value);
+        if (value == null) {
+            writes.delete(encode(key));
+        } else {
+            writes.put(encode(key), ByteString.copyFromUtf8(value));
+        }
+        return this;
+    }
+
+    public CompletableFuture<Long> commit() {
+        return start().thenCompose(started -> {
+            attempt.committing();
+            return txn.commit(writes).whenComplete((timestamp, failure) -> {
+                if (failure == null) {
+                    attempt.committed(timestamp);
+                } else {
+                    failed(failure);
+                }
+                trace(
+                        failure == null
+                                ? "committed at " + timestamp
+                                : Engine.cause(failure).toString());
+            });
+        });
+    }
+
+    public CompletableFuture<Long> dieAt(CommitStage stage) {
+        return start().thenCompose(started -> {
+            attempt.committing();
+            return Mishaps.dieAt(txn, writes, stage).whenComplete((timestamp, failure) -> {
+                if (failure != null) {
+                    failed(failure);
+                } else if (timestamp == 0) {
+                    attempt.aborted();
+                } else {
+                    attempt.committed(timestamp);
+                }
+                trace(
+                        failure == null
+                                ? "died at " + stage
+                                : Engine.cause(failure).toString());
+            });
+        });
+    }
+
+    private void failed(Throwable failure) {
+        judge(failure);
+        if (Engine.cause(failure) instanceof CommitUnknownException) {
+            noteHandOver();
+            attempt.unknown();
+        } else {
+            attempt.aborted();
+        }
+    }
+
+    private void noteHandOver() {
+        if (txn.wasHandedOver()) {
+            attempt.handedOver();
+        }
+    }
+
+    /** Whether its commit has sent anything. */
+    boolean hasHandle() {
+        return txn.handle().isPresent();
+    }
+
+    /** Asks the primary for the outcome, through any client. */
+    public CompletableFuture<Outcome> settle(Client asker) {
+        return asker.engine.outcome(txn.handle().orElseThrow()).thenApply(outcome -> {
+            if (outcome.committed()) {
+                attempt.committed(outcome.commitTimestamp());
+            } else {
+                attempt.aborted();
+            }
+            trace("has the outcome " + outcome);
+            return outcome;
+        });
+    }
+
+    /** The next attempt, if the engine allows one after this failure. */
+    CompletableFuture<Recorded> rerun(Throwable failure) {
+        attempt.close();
+        // The engine asks for the next start by itself, so the record must be open by then.
+        Attempt next = client.history.begin(client.name());
+        long now = client.world.now();
+        return txn.rerun(failure).thenApply(again -> new Recorded(client, again, next).askedAt(now));
+    }
+
+    public void close() {
+        noteHandOver();
+        txn.close();
+        attempt.close();
+    }
+
+    private void trace(String what) {
+        client.world.trace(client.name(), () -> "** " + attempt + " " + what);
+    }
+}

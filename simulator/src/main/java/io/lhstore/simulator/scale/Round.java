@@ -1,0 +1,221 @@
+package io.lhstore.simulator.scale;
+
+import static io.lhstore.simulator.world.World.MILLI;
+import static io.lhstore.simulator.world.World.SECOND;
+
+import io.lhstore.client.Statistics;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Impairment;
+import io.lhstore.protocol.wire.Member.Role;
+import io.lhstore.protocol.wire.NodeInfo;
+import io.lhstore.simulator.cluster.Cluster;
+import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Wires;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.ToLongFunction;
+import org.HdrHistogram.Histogram;
+
+/** Measures a cluster and its generators, from its making to {@link #end}. */
+final class Round {
+    /** The median and the largest of some values. */
+    record Spread(double median, double worst) {
+        static Spread of(List<Double> values) {
+            List<Double> sorted = values.stream().sorted().toList();
+            return sorted.isEmpty() ? new Spread(0, 0) : new Spread(sorted.get(sorted.size() / 2), sorted.getLast());
+        }
+
+        @Override
+        public String toString() {
+            return "%.0f/%.0f".formatted(median, worst);
+        }
+    }
+
+    /** Rates are for each second and storage node. Latencies, in milliseconds, are spread over the generators. */
+    record Figures(
+            double commits,
+            long failed,
+            long dropped,
+            int troubledGenerators,
+            Spread p50,
+            Spread p99,
+            Spread busyPercent,
+            Spread frames,
+            Spread queueMillis,
+            Spread startDelayMillis,
+            Spread requests,
+            double clientFrames,
+            double nodeFrames,
+            long refusals,
+            long resent,
+            long handOvers,
+            long elections,
+            long forwarded,
+            long refusedThird,
+            long slowNodes) {
+        @Override
+        public String toString() {
+            return ("%.0f commits/s/node; %d failed, %d dropped in %d generators; median/worst: p50 %s ms, p99 %s ms,"
+                            + " loop %s%%, frames/s %s, queue %s ms, start delay %s ms, requests for a commit %s;"
+                            + " frames a commit: %.1f with clients, %.1f between nodes;"
+                            + " %d shed, %d resent, %d hand-overs, %d elections, %d forwarded, %d refused a third; %d slow nodes")
+                    .formatted(
+                            commits,
+                            failed,
+                            dropped,
+                            troubledGenerators,
+                            p50,
+                            p99,
+                            busyPercent,
+                            frames,
+                            queueMillis,
+                            startDelayMillis,
+                            requests,
+                            clientFrames,
+                            nodeFrames,
+                            refusals,
+                            resent,
+                            handOvers,
+                            elections,
+                            forwarded,
+                            refusedThird,
+                            slowNodes);
+        }
+    }
+
+    private record Reading(long busyMicros, long frames, long refusals, long handOvers, long elections) {
+        static Reading of(Host host) {
+            return new Reading(
+                    host.busyMicros(),
+                    count(host, Counter.FRAMES_SENT),
+                    count(host, Counter.OVERLOAD_REFUSALS),
+                    count(host, Counter.LEADER_TRANSFERS),
+                    count(host, Counter.ELECTIONS_WON));
+        }
+
+        private static long count(Host host, Counter counter) {
+            return host.isUp()
+                    ? host.inspect().getCountersOrDefault(counter.name().toLowerCase(Locale.ROOT), 0)
+                    : 0;
+        }
+    }
+
+    private final Cluster cluster;
+    private final List<Generator> generators;
+    private final List<Host> nodes;
+    private final List<Reading> readings;
+    private final long began;
+    private final List<Long> requests;
+    private final long resent;
+    private final long forwarded;
+    private final long refusedThird;
+    private final Wires.Tap counter = this::count;
+    private long clientFrames;
+    private long nodeFrames;
+
+    Round(Cluster cluster, List<Generator> generators) {
+        this.cluster = cluster;
+        this.generators = generators;
+        nodes = cluster.running().stream()
+                .filter(host -> host.self().getRole() == Role.ANY)
+                .toList();
+        readings = nodes.stream().map(Reading::of).toList();
+        began = cluster.world.now();
+        requests =
+                generators.stream().map(own -> sum(own, Statistics::requests)).toList();
+        resent = sum(Statistics::retries);
+        forwarded = forwarded();
+        refusedThird = sum(Statistics::refusedThird);
+        generators.forEach(Generator::takeEnded);
+        cluster.wires.tap(counter);
+    }
+
+    private Frame count(Wires.Port from, Wires.Port to, Frame frame) {
+        if (from.endpoint() instanceof Host && to.endpoint() instanceof Host) {
+            nodeFrames++;
+        } else {
+            clientFrames++;
+        }
+        return frame;
+    }
+
+    Figures end() {
+        double seconds = (cluster.world.now() - began) / (double) SECOND;
+        List<Generator.Ended> ended =
+                generators.stream().map(Generator::takeEnded).toList();
+        List<Histogram> latencies = ended.stream().map(own -> own.latencies).toList();
+        List<Double> busy = new ArrayList<>();
+        List<Double> frames = new ArrayList<>();
+        long refusals = 0;
+        long handOvers = 0;
+        long elections = 0;
+        for (int i = 0; i < nodes.size(); i++) {
+            Reading now = Reading.of(nodes.get(i));
+            busy.add(100 * (now.busyMicros - readings.get(i).busyMicros) / (seconds * SECOND));
+            frames.add((now.frames - readings.get(i).frames) / seconds);
+            refusals += Math.max(0, now.refusals - readings.get(i).refusals);
+            handOvers += Math.max(0, now.handOvers - readings.get(i).handOvers);
+            elections += Math.max(0, now.elections - readings.get(i).elections);
+        }
+        List<Double> requestsEach = new ArrayList<>();
+        for (int i = 0; i < generators.size(); i++) {
+            requestsEach.add((sum(generators.get(i), Statistics::requests) - requests.get(i))
+                    / Math.max(1.0, (double) latencies.get(i).getTotalCount()));
+        }
+        cluster.wires.untap(counter);
+        double commits =
+                (double) latencies.stream().mapToLong(Histogram::getTotalCount).sum();
+        return new Figures(
+                commits / seconds / nodes.size(),
+                ended.stream().mapToLong(own -> own.failed).sum(),
+                ended.stream().mapToLong(own -> own.dropped).sum(),
+                (int) ended.stream().filter(own -> own.failed + own.dropped > 0).count(),
+                percentile(latencies, 50),
+                percentile(latencies, 99),
+                Spread.of(busy),
+                Spread.of(frames),
+                gauge(NodeInfo::getQueueMillis),
+                gauge(NodeInfo::getStartDelayMillis),
+                Spread.of(requestsEach),
+                commits == 0 ? 0 : clientFrames / commits,
+                commits == 0 ? 0 : nodeFrames / commits,
+                refusals,
+                sum(Statistics::retries) - resent,
+                handOvers,
+                elections,
+                forwarded() - forwarded,
+                sum(Statistics::refusedThird) - refusedThird,
+                cluster.layout.members().stream()
+                        .filter(member -> member.getImpairment() != Impairment.UNIMPAIRED)
+                        .count());
+    }
+
+    private Spread gauge(ToLongFunction<NodeInfo> value) {
+        return Spread.of(nodes.stream()
+                .filter(Host::isUp)
+                .map(host -> (double) value.applyAsLong(host.inspect()))
+                .toList());
+    }
+
+    private static Spread percentile(List<Histogram> latencies, int percent) {
+        return Spread.of(latencies.stream()
+                .map(own -> own.getValueAtPercentile(percent) / (double) MILLI)
+                .toList());
+    }
+
+    private long forwarded() {
+        return sum(Statistics::forwardsOne) + sum(Statistics::forwardsTwo);
+    }
+
+    private long sum(ToLongFunction<Statistics> count) {
+        return generators.stream().mapToLong(own -> sum(own, count)).sum();
+    }
+
+    private static long sum(Generator generator, ToLongFunction<Statistics> count) {
+        return generator.workers.stream()
+                .mapToLong(worker -> count.applyAsLong(worker.client.engine.statistics()))
+                .sum();
+    }
+}
