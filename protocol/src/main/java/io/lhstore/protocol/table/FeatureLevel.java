@@ -11,7 +11,7 @@ import io.lhstore.protocol.wire.Member;
  */
 public final class FeatureLevel {
     /** The highest that this release supports. */
-    public static final int SUPPORTED = 4;
+    public static final int SUPPORTED = 5;
 
     private FeatureLevel() {}
 
