@@ -66,7 +66,7 @@ class ClientCommandsTest {
                 list txn
                 commit
 
-                put txn 'a b' second
+                \uFEFFput txn 'a b' second
                 get txn missing
                 commit
                 """;

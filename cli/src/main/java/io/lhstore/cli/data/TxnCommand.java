@@ -90,8 +90,7 @@ public final class TxnCommand implements Callable<Integer> {
                     break;
                 }
                 try {
-                    line = decode(line);
-                    execute(store, number, number == 1 ? line.replaceFirst("^\uFEFF", "") : line);
+                    execute(store, number, decode(line));
                 } catch (BadInputException | LimitExceededException e) {
                     if (!typed) {
                         throw new BadInputException(
@@ -134,7 +133,8 @@ public final class TxnCommand implements Callable<Integer> {
         if (!bytes.isValidUtf8()) {
             throw new BadInputException("it is not UTF-8: write such bytes as \"\\xNN\"");
         }
-        return bytes.toStringUtf8();
+        // Each of the scripts that were joined may begin with a byte-order mark.
+        return bytes.toStringUtf8().replaceFirst("^\uFEFF+", "");
     }
 
     private void execute(Store store, long number, String line) throws IOException {

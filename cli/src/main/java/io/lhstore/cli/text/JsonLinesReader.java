@@ -15,13 +15,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.io.PushbackReader;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CharsetEncoder;
 import java.nio.charset.CodingErrorAction;
+import java.util.Base64;
 import java.util.EnumMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -51,12 +51,7 @@ public final class JsonLinesReader implements Closeable {
         // JSON has no place for a NUL, so the parser stops exactly there. A decoder that throws drops the lines before.
         CharsetDecoder strict =
                 UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith("\0");
-        PushbackReader text = new PushbackReader(new InputStreamReader(in, strict));
-        int first = text.read();
-        if (first >= 0 && first != '\uFEFF') {
-            text.unread(first);
-        }
-        json = JSON.createParser(text);
+        json = JSON.createParser(new JoinedFiles(new InputStreamReader(in, strict)));
     }
 
     /** The line on which the latest object began, whether it was good or bad. */
@@ -95,6 +90,9 @@ public final class JsonLinesReader implements Closeable {
         } catch (JsonProcessingException e) {
             if (e.getOriginalMessage().contains("code 0)")) {
                 throw new BadInputException("Invalid UTF-8, or a NUL: save the file as UTF-8");
+            } else if (e.getOriginalMessage().contains("0xfeff)")) {
+                throw new BadInputException(
+                        "a byte-order mark is inside the line: end each file with a line break before joining them");
             }
             // What follows the first clause of Jackson's message is advice for programmers.
             throw new BadInputException(
@@ -127,7 +125,7 @@ public final class JsonLinesReader implements Closeable {
             if (json.nextToken() != JsonToken.VALUE_STRING) {
                 throw new BadInputException("\"" + name + "\" must be a string, in quotes");
             }
-            byte[] bytes = name.equals(field.text) ? readText(name) : readBase64();
+            byte[] bytes = name.equals(field.text) ? readText(name) : readBase64(name);
             if (bytes.length > field.limit) {
                 throw new BadInputException(
                         "the %s has %,d bytes, and the limit is %,d".formatted(field.text, bytes.length, field.limit));
@@ -145,10 +143,15 @@ public final class JsonLinesReader implements Closeable {
         return new Cell(key, required(fields, Field.VALUE));
     }
 
-    /** Decoding straight from the input would escape the limit on strings. */
-    private byte[] readBase64() throws IOException {
-        json.finishToken();
-        return json.getBinaryValue();
+    /** Either alphabet, padded or not, in any lines. A space may be a lost "+", so it is not skipped. */
+    private byte[] readBase64(String name) throws IOException {
+        String text = json.getText().replace("\n", "").replace("\r", "");
+        try {
+            return Base64.getDecoder().decode(text.replace('-', '+').replace('_', '/'));
+        } catch (IllegalArgumentException e) {
+            throw new BadInputException("\"" + name + "\" is not base64, which has only letters, digits and + / or - _,"
+                    + " and = only to fill its last group of four");
+        }
     }
 
     private byte[] readText(String name) throws IOException {

@@ -11,6 +11,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,34 @@ class JsonLinesTest {
         }
     }
 
+    @Test
+    void joinedFilesMayEachHaveAByteOrderMarkAndAValueKeepsItsOwn() throws IOException {
+        String file = "{\"row\":\"a\",\"column\":\"\",\"value\":\"\uFEFFb\"}\n";
+        // Enough for marks at the ends of the reader's buffers. Every other file is empty.
+        String joined = ("\uFEFF" + file + "\uFEFF").repeat(10_000);
+        assertThat(write(read(joined.getBytes(UTF_8)))).asString(UTF_8).isEqualTo(file.repeat(10_000));
+
+        assertThatThrownBy(() -> read(("\uFEFF" + file.strip()).repeat(2).getBytes(UTF_8)))
+                .hasMessageContaining("byte-order mark");
+    }
+
+    @Test
+    void everyUsualBase64GivesTheSameBytes() throws IOException {
+        for (int length = 200; length < 203; length++) {
+            byte[] bytes = new byte[length];
+            new Random(length).nextBytes(bytes);
+            for (Base64.Encoder encoder :
+                    List.of(Base64.getEncoder(), Base64.getUrlEncoder(), Base64.getMimeEncoder())) {
+                String padded = encoder.encodeToString(bytes);
+                for (String text : List.of(padded, padded.replace("=", ""), padded.replaceAll(".{7}", "$0\n"))) {
+                    String line = "{\"row\":\"a\",\"valueBase64\":\"%s\"}"
+                            .formatted(text.replace("\r", "\\r").replace("\n", "\\n"));
+                    assertThat(read(line.getBytes(UTF_8)).getFirst().value()).isEqualTo(bytes);
+                }
+            }
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"12", "{\"row\":\"a\",\"value\":\"b\"} 12"})
     void aLineThatEndsInANumberIsTheBadOne(String bad) throws IOException {
@@ -63,7 +92,10 @@ class JsonLinesTest {
             {"row":"a","value":null}                     | "value" must be a string
             {"row":"a","col":"b","value":"c"}            | unknown field "col"
             {"row":"a","rowBase64":"YQ==","value":"c"}   | the row is given twice
-            {"row":"a","valueBase64":"?"}                | not valid JSON
+            {"row":"a","valueBase64":"?"}                | "valueBase64" is not base64
+            {"row":"a","valueBase64":"YW Jj"}            | "valueBase64" is not base64
+            {"row":"a","valueBase64":"YWJjZ"}            | "valueBase64" is not base64
+            {"row":"a","valueBase64":"YQ==YQ=="}         | "valueBase64" is not base64
             {"row":"a","value":"\\ud800"}                | surrogate
             {"row":"Zürich in Latin-1","value":""}       | Invalid UTF-8
             {"row":"a","value":"cut short                | not valid JSON
