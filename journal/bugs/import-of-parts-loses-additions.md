@@ -1,4 +1,4 @@
-# Importing an export in parts loses a running combiner's additions (partly open)
+# Importing an export in parts loses a running combiner's additions
 
 **Found by** a model tester, on 90e707d2.
 
@@ -8,18 +8,13 @@ lines was right.
 **Cause.** Each import ends by notifying the queues that it wrote. The fold adds to numbers that a later part then overwrites, as an import does with
 any key.
 
-**Fix.** An import refuses the first line of a combiner's queues while that has workers, as it does a bad line. So no addition is written that a running
-worker could fold too early. The lines before it stay, and do no harm: the input is a stream, which can't be checked first.
+**First fix.** An import refused the first line of a combiner's queues while that had workers. It missed a worker that was started between two imports, or had been paused or cut off for 3 s.
 
-**Still open.** A worker that is started between two imports, against the manual, folds the queues of the first. The second can't tell a combiner's numbers
-from other keys. Nor is a worker counted that has been paused or cut off for 3 s. These ways were weighed and not built:
-not to notify strands the additions, as 0.3.0 did; to fold the queues at the export skips the listener, and makes the file differ from the snapshot.
-To refuse the queues while the combiner is defined would stop a paused worker, but refuses use that the manual allows, and a worker that starts defines it.
-To mark the keys that imported additions are for needs a read for every imported key, and nothing says when a mark may go: a number that was 0 is in no part.
-To mark those lines in the export changes its format, and does nothing for the files that exist.
+**Fix.** Imported additions are [parked](../parked-additions.md), and no worker folds them until `import --finish`. The count of workers is gone from the import.
 
-**Test.** `WholeOrNothingTest.aWorkerFoldsNothingIntoNumbersThatALaterFileOverwrites` failed without the fix, and the tester's script now meets the refusal.
-`known-issues/indexer/early-worker-loses-additions.sh` has the rest, and is expected to fail.
+**Test.** `WholeOrNothingTest.aWorkerFoldsNothingIntoNumbersThatALaterFileOverwrites`, with a worker that runs throughout and one that starts between the files. Without parking, each had folded before the number came.
+It replaces a test that demanded the refusal, and the script of the known issue. `additionsOfSeveralImportersAreFoldedOnceThoughImportsAndTheirFinishAreRepeated` has two importers at once.
 
-**Cost.** An import can't know whether another follows, so a single file is refused too. A file with queues needs the control group, and waits up to 5 s
-for workers that have just ended.
+**Cost.** A file with additions needs `--finish`, even if it is the only one.
+
+**Not covered.** An import still overwrites what others write meanwhile, such as a running application's own additions to a number that has yet to be imported.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lhstore.cli.shared.Exit;
 import io.lhstore.client.Key;
 import io.lhstore.client.LimitExceededException;
+import io.lhstore.client.Observers;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
@@ -23,8 +24,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -32,6 +35,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls that are refused or cut short, and the store's own keys beside the users'. */
 @Execution(ExecutionMode.SAME_THREAD)
@@ -118,7 +123,7 @@ class WholeOrNothingTest {
         fold(sums);
         write(tx -> tx.delete(hub));
 
-        cli.run("import", "queue.jsonl").ok();
+        cli.run("import", "queue.jsonl", "--finish").ok();
         fold(sums);
 
         assertThat(count(sums, hub)).isEqualTo(7);
@@ -133,37 +138,75 @@ class WholeOrNothingTest {
         store.admin().sweeps().run(Sweep.Task.delete().rowPrefix("combiner:later:"));
         store.observers().drop("later");
 
-        cli.run("import", "later.jsonl").ok();
+        cli.run("import", "later.jsonl", "--finish").ok();
         sums.define();
         fold(sums);
 
         assertThat(count(sums, hub)).isEqualTo(7);
     }
 
-    @Test
-    void aWorkerFoldsNothingIntoNumbersThatALaterFileOverwrites() throws InterruptedException {
-        Combiner sums = combiner("parts");
-        Key hub = Key.of("parts hub");
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aWorkerFoldsNothingIntoNumbersThatALaterFileOverwrites(boolean runsThroughout) throws InterruptedException {
+        String name = "parts-" + runsThroughout;
+        Combiner sums = combiner(name);
+        Key hub = Key.of(name + " hub");
         write(tx -> tx.put(hub, "10".getBytes(UTF_8)));
         write(tx -> sums.add(tx, hub, 1));
-        cli.run("export", "additions.jsonl", "--row-prefix", "combiner:parts:").ok();
-        cli.run("export", "numbers.jsonl", "--row-prefix", "parts hub").ok();
-
-        try (var worker = sums.run(4)) {
-            store.observers().awaitIdle(Duration.ofMinutes(2));
-            write(tx -> tx.delete(hub));
-            while (store.observers().status().getFirst().workers() == 0) {
-                Thread.sleep(10);
-            }
-            cli.run("import", "additions.jsonl").fails(2, "line 1", "combiner parts", "Stop them");
-            store.observers().awaitIdle(Duration.ofMinutes(2));
-            assertThat(count(sums, hub)).isZero();
-        }
-        cli.run("import", "additions.jsonl").ok();
-        cli.run("import", "numbers.jsonl").ok();
+        String additions =
+                cli.run("export", "-", "--row-prefix", "combiner:" + name).ok();
+        String numbers = cli.run("export", "-", "--row-prefix", name).ok();
         fold(sums);
+        write(tx -> tx.delete(hub));
+
+        List<Combiner.Change> told = new CopyOnWriteArrayList<>();
+        Combiner.Listener listener = (_, changes) -> told.addAll(changes);
+        try (var early = runsThroughout ? sums.run(4, listener) : null) {
+            Cli.Result imported = cli.piped(additions, "import", "-");
+            imported.ok();
+            assertThat(imported.err()).contains("import --finish");
+            try (var late = sums.run(4, listener)) {
+                Observers.Status status = store.observers().status().getFirst();
+                while (status.backlog() > 0 && status.failing() == 0) {
+                    Thread.sleep(10);
+                    status = store.observers().status().getFirst();
+                }
+                assertThat(count(sums, hub)).isZero();
+                assertThat(status.failures()).singleElement().asString().contains("import --finish");
+
+                cli.piped(numbers, "import", "-").ok();
+                cli.run("import", "--finish").ok();
+                store.observers().awaitIdle(Duration.ofMinutes(2));
+            }
+        }
 
         assertThat(count(sums, hub)).isEqualTo(11);
+        assertThat(told).containsOnly(new Combiner.Change(hub, 10, 11));
+    }
+
+    @Test
+    void additionsOfSeveralImportersAreFoldedOnceThoughImportsAndTheirFinishAreRepeated() {
+        Combiner sums = combiner("many");
+        Key hub = Key.of("many hub");
+        write(tx -> IntStream.range(0, 450).forEach(_ -> sums.add(tx, hub, 1)));
+        String[] export = {"export", "-", "--row-prefix", "combiner:many:"};
+        List<String> lines = cli.run(export).ok().lines().toList();
+        store.admin().sweeps().run(Sweep.Task.delete().rowPrefix("combiner:many:"));
+
+        Stream.of(lines.subList(0, 300), lines.subList(200, 450))
+                .parallel()
+                .forEach(part ->
+                        cli.piped(String.join("\n", part), "import", "-").ok());
+        cli.piped(cli.run(export).ok(), "import", "-").ok();
+        cli.piped("not JSON", "import", "-", "--finish").fails(2, "line 1");
+        assertThat(cli.run("import", "--finish").err()).contains("450 records");
+        assertThat(cli.run(export).ok().lines()).containsExactlyElementsOf(lines);
+        fold(sums);
+        assertThat(cli.run("import", "--finish").err()).contains(" 0 records");
+        fold(sums);
+
+        assertThat(count(sums, hub)).isEqualTo(450);
+        assertThat(cli.run("list", "combiner:imported").out()).isEmpty();
     }
 
     @Test

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,12 @@ public final class CombinerQueues {
     private static final ByteString PREFIX_BYTES = ByteString.copyFromUtf8(PREFIX);
     private static final Pattern QUEUE = Pattern.compile(PREFIX + "(.+):\\d{1,4}");
 
+    /** A record's column is its slot, the start of its transaction, and a number. */
+    public static final int COLUMN_BYTES = 3 * Long.BYTES;
+
+    /** Where a record has the length of its first row, so no worker of any release can fold one that begins so. */
+    private static final short PARKED = -1;
+
     private CombinerQueues() {}
 
     public static byte[] row(String combiner, int queue) {
@@ -40,6 +48,31 @@ public final class CombinerQueues {
         ByteString subject = Notices.subject(trigger);
         return subject.size() == Keys.HEADER_BYTES + Keys.rowLength(subject)
                 && Notices.observer(trigger).equals(ownerOf(Keys.row(subject)));
+    }
+
+    /** Whether that key is of a record of additions. */
+    public static boolean isRecord(ByteString key) {
+        return key.size() == Keys.HEADER_BYTES + Keys.rowLength(key) + COLUMN_BYTES
+                && key.substring(Keys.HEADER_BYTES).startsWith(PREFIX_BYTES)
+                && ownerOf(Keys.row(key)) != null;
+    }
+
+    /** Whether the record waits for the end of an import, which may yet write the numbers that it adds to. */
+    public static boolean isParked(byte[] record) {
+        return record.length >= Short.BYTES && ByteBuffer.wrap(record).getShort() == PARKED;
+    }
+
+    public static byte[] parked(byte[] record) {
+        return isParked(record)
+                ? record
+                : ByteBuffer.allocate(Short.BYTES + record.length)
+                        .putShort(PARKED)
+                        .put(record)
+                        .array();
+    }
+
+    public static byte[] unparked(byte[] record) {
+        return isParked(record) ? Arrays.copyOfRange(record, Short.BYTES, record.length) : record;
     }
 
     /** Whether a row, or the start of one, is named as a queue is. */

@@ -8,6 +8,7 @@ import io.lhstore.client.Entry;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
+import io.lhstore.protocol.CombinerQueues;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -30,23 +31,26 @@ public final class JsonLines {
         }
     }
 
-    /** Stops at the first bad line, having written exactly what came before it. */
-    public static void load(InputStream in, Store store, Progress progress) throws IOException {
+    /**
+     * Stops at the first bad line, having written exactly what came before it.
+     *
+     * @return whether it brought {@linkplain ImportedAdditions additions for a combiner}
+     */
+    public static boolean load(InputStream in, Store store, Progress progress) throws IOException {
         try (JsonLinesReader reader = new JsonLinesReader(in);
                 Loader loader = new Loader(store, progress)) {
             BadInputException badLine = null;
-            ImportedQueues queues = new ImportedQueues(store);
+            boolean hasAdditions = false;
             try {
                 try {
                     for (Cell cell; (cell = reader.next()) != null; ) {
-                        queues.admit(cell.key());
+                        hasAdditions |= CombinerQueues.isRecord(cell.key().encoded());
                         loader.add(cell, reader.line());
                     }
                 } catch (BadInputException e) {
                     badLine = e;
                 }
                 loader.finish();
-                queues.notifyCombiners();
             } catch (IOException | RuntimeException e) {
                 throw new UnfinishedException(
                         "everything before line %d was imported, and lines from there to %d may have been;"
@@ -59,6 +63,7 @@ public final class JsonLines {
                         "line %d: %s; imported: the keys before it (%,d); not imported: all from there on"
                                 .formatted(reader.line(), badLine.getMessage(), progress.keys()));
             }
+            return hasAdditions;
         }
     }
 }

@@ -72,7 +72,7 @@ final class Loader implements AutoCloseable {
         filling = new Batch();
         committing.addAll(batch.values.keySet());
         commits.submit(() -> store.transact(tx -> {
-            batch.values.forEach(tx::put);
+            batch.values.forEach((key, value) -> ImportedAdditions.put(tx, key, value));
             return batch;
         }));
     }

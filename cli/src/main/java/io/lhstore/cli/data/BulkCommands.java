@@ -2,6 +2,7 @@ package io.lhstore.cli.data;
 
 import io.lhstore.backup.archive.Durable;
 import io.lhstore.bench.ClusterOptions;
+import io.lhstore.cli.bulk.ImportedAdditions;
 import io.lhstore.cli.bulk.JsonLines;
 import io.lhstore.cli.bulk.Progress;
 import io.lhstore.cli.shared.Exit;
@@ -20,8 +21,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code export} and {@code import}. They report on standard error, apart from the data. */
@@ -95,20 +98,44 @@ public final class BulkCommands {
             },
             footer = {"  lhstore import pages.jsonl", "  zcat pages.jsonl.gz | lhstore import -"})
     public static final class Import implements Callable<Integer> {
-        @Parameters(paramLabel = "FILE", description = "The file, or - for standard input.")
-        Path file = STANDARD_STREAM;
+        @Parameters(arity = "0..1", paramLabel = "FILE", description = "The file, or - for standard input.")
+        @Nullable
+        Path file;
+
+        @Option(
+                names = "--finish",
+                description = "No other file is still to be imported, so combiners may fold the additions that this"
+                        + " import and earlier ones have brought. It needs no FILE.")
+        boolean finish;
 
         @Mixin
         final ClusterOptions cluster = new ClusterOptions();
 
         @Override
         public Integer call() throws IOException {
-            try (InputStream in = open(file);
+            if (file == null && !finish) {
+                throw new BadInputException("give a FILE to import, or - for standard input");
+            }
+            try (InputStream in = file == null ? null : open(file);
                     Store store = cluster.connect()) {
-                Progress progress = new Progress(System.err, "imported");
-                JsonLines.load(in, store, progress);
-                System.err.println(progress);
+                if (in != null) {
+                    load(in, store);
+                }
+                if (finish) {
+                    System.err.printf(
+                            "gave %,d records of additions to their combiners%n", ImportedAdditions.finish(store));
+                }
                 return Exit.DONE;
+            }
+        }
+
+        private void load(InputStream in, Store store) throws IOException {
+            Progress progress = new Progress(System.err, "imported");
+            boolean hasAdditions = JsonLines.load(in, store, progress);
+            System.err.println(progress);
+            if (hasAdditions && !finish) {
+                System.err.println("a combiner's additions were among them, and wait: run `lhstore import --finish`"
+                        + " once every file is imported");
             }
         }
     }

@@ -178,7 +178,7 @@ public final class Combiner {
         byte[] row = CombinerQueues.row(name, queue);
         long start = transaction.timestamp();
         // No two transactions share a start, and no two records of one transaction share a number.
-        ByteBuffer column = ByteBuffer.allocate(3 * Long.BYTES)
+        ByteBuffer column = ByteBuffer.allocate(CombinerQueues.COLUMN_BYTES)
                 .putLong(start / SLOT)
                 .putLong(start)
                 .putLong(RECORDS.incrementAndGet());
@@ -198,6 +198,10 @@ public final class Combiner {
         ByteBuffer bytes = ByteBuffer.allocate(0);
         for (int read = 0; read < most && sums.size() < most && records.hasNext(); read++) {
             Entry record = records.next();
+            if (CombinerQueues.isParked(record.value())) {
+                throw new IllegalStateException(
+                        "imported additions wait: run `lhstore import --finish` once every file is imported");
+            }
             bytes = ByteBuffer.wrap(record.value());
             while (bytes.hasRemaining() && sums.size() < most) {
                 sums.merge(Key.of(field(bytes), field(bytes)), BigInteger.valueOf(bytes.getLong()), BigInteger::add);
