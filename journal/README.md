@@ -14,6 +14,7 @@ the [manual](../README.md#manual) describes the product.
 - [Changes between two snapshots: an index of rows, and holds that keep only deletions](changes.md)
 - [Observers: where notifications live, and how work finds a worker](observers.md)
 - [The shelf: notifications beyond memory, as rows](shelf.md)
+- [Imported additions wait for `import --finish`](parked-additions.md)
 - [The memory that locks take](lock-memory.md)
 
 ## Replication
