@@ -3,6 +3,8 @@ package io.lhstore.raft;
 import io.lhstore.protocol.wire.Configuration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,27 @@ final class Attendance {
         return progress == self
                 ? raft.isProven()
                 : progress.standing == Standing.PROVEN && !progress.probing && !isSilent(progress) && !lags(progress);
+    }
+
+    /** Whether the voters are a quorum in these standings. */
+    boolean areQuorum(Function<Progress, Standing> agreement) {
+        return Quorum.reached(log.configuration(), node -> agreement.apply(Objects.requireNonNull(progress(node))));
+    }
+
+    /** The highest index or round that a quorum has agreed to, or the one that is already known if that is higher. */
+    long highestAgreed(Function<Progress, Reach> reaches, long known) {
+        long best = known;
+        for (Progress voter : voters) {
+            Reach reach = reaches.apply(voter);
+            best = higherIfAgreed(reaches, best, reach.counted);
+            best = higherIfAgreed(reaches, best, reach.intact);
+            best = higherIfAgreed(reaches, best, reach.proven);
+        }
+        return best;
+    }
+
+    private long higherIfAgreed(Function<Progress, Reach> reaches, long best, long number) {
+        return number > best && areQuorum(voter -> reaches.apply(voter).standingAt(number)) ? number : best;
     }
 
     boolean hasRoom() {

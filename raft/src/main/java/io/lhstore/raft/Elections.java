@@ -3,6 +3,7 @@ package io.lhstore.raft;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.RaftMessage.Kind;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,10 @@ final class Elections {
     }
 
     void campaign(boolean preVote) {
+        campaign(preVote, Map.of(raft.self(), raft.unprovenBoot()));
+    }
+
+    private void campaign(boolean preVote, Map<Integer, Long> earlierBoots) {
         if (raft.isHollow() || !host.fitToLead() || !raft.countsForItself()) {
             return;
         }
@@ -86,7 +91,8 @@ final class Elections {
         if (!preVote) {
             raft.enterTerm(raft.term() + 1, raft.self());
         }
-        Candidate campaign = new Candidate(preVote, preVote ? raft.term() + 1 : raft.term(), log.configuration());
+        Candidate campaign =
+                new Candidate(preVote, preVote ? raft.term() + 1 : raft.term(), log.configuration(), earlierBoots);
         candidate = campaign;
         RaftMessage request = raft.message(preVote ? Kind.PRE_VOTE : Kind.VOTE)
                 .setTerm(campaign.term)
@@ -116,15 +122,18 @@ final class Elections {
         if (candidate == null
                 || candidate.preVote != preVote
                 || candidate.term != message.getTerm()
-                || message.getBoot() != raft.boot()
-                || !candidate.wonWith(from, Standing.of(message))) {
+                || message.getBoot() != raft.boot()) {
             return;
         }
-        candidate = null;
-        if (preVote) {
-            campaign(false);
-        } else {
+        Candidate campaign = candidate;
+        campaign.count(from, message);
+        if (!preVote && campaign.isWon()) {
+            candidate = null;
             raft.becomeLeader();
+        } else if (campaign.isBacked()) {
+            // A vote that needs starts which it had not heard of, as in a hand-over, has served as a pre-vote.
+            candidate = null;
+            campaign(false, campaign.boots());
         }
     }
 
@@ -197,7 +206,10 @@ final class Elections {
     }
 
     private RaftMessage.Builder grant(Kind kind, RaftMessage request) {
-        return raft.sign(raft.message(kind)).setTerm(request.getTerm()).setBoot(request.getBoot());
+        return raft.sign(raft.message(kind))
+                .setTerm(request.getTerm())
+                .setBoot(request.getBoot())
+                .setVoterBoot(raft.unprovenBoot());
     }
 
     /** A child of a rebuilt bucket counts its terms anew, so terms compare only within a generation. */

@@ -33,6 +33,7 @@ final class Follower {
                 leader,
                 answer(Kind.CONFIRMED)
                         .setRound(message.getRound())
+                        .setBoot(raft.unprovenBoot())
                         .setUnhurried(message.getUnhurried())
                         .build());
     }
@@ -83,7 +84,7 @@ final class Follower {
     private RaftMessage.Builder appended(long index) {
         return answer(Kind.APPENDED)
                 .setIndex(raft.abstains() ? Math.min(index, raft.commit()) : index)
-                .setBoot(raft.isProven() ? 0 : raft.boot());
+                .setBoot(raft.unprovenBoot());
     }
 
     /** An answer is not queued behind its like: heartbeats go on while a disk hangs, which may be for hours. */

@@ -6,7 +6,6 @@ import io.lhstore.protocol.wire.LogEntry;
 import io.lhstore.protocol.wire.Marker;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.RaftMessage.Kind;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -260,16 +259,16 @@ public final class Leader {
                     .ifPresent(this::sendTakeOver);
             return false;
         }
-        List<Standing> heard = new ArrayList<>(members.voters().size());
-        for (Progress voter : members.voters()) {
-            if (voter == members.self || !members.isSilent(voter)) {
-                heard.add(voter == members.self ? raft.standing() : voter.standing);
-            }
-        }
         // The replies that say who is proven take a moment to come.
         boolean justElected = !members.isSilent(members.self);
-        return host.fitToLead()
-                && (justElected || Quorum.reached(members.voters().size(), heard));
+        return host.fitToLead() && (justElected || members.areQuorum(this::standingIfHeard));
+    }
+
+    private Standing standingIfHeard(Progress voter) {
+        if (voter == members.self) {
+            return raft.standing();
+        }
+        return members.isSilent(voter) ? Standing.VOID : voter.standing;
     }
 
     void flush() {
@@ -354,6 +353,9 @@ public final class Leader {
 
     private void appended(Progress follower, RaftMessage message) {
         follower.heardAt = host.now();
+        if (!message.getProven()) {
+            follower.match.meet(message.getBoot(), log.last() + 1);
+        }
         follower.acknowledged(Math.min(message.getIndex(), log.last()), Standing.of(message));
         if (follower.probing && follower.match.any >= log.oldest()) {
             follower.probing = false;
@@ -408,7 +410,7 @@ public final class Leader {
     }
 
     private void advanceCommit() {
-        long index = Quorum.highest(members.voters(), p -> p.match);
+        long index = members.highestAgreed(p -> p.match, raft.commit());
         if (index >= firstIndex) {
             raft.commitThrough(index);
         }

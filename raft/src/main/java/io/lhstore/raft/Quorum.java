@@ -1,15 +1,16 @@
 package io.lhstore.raft;
 
-import java.util.Collection;
-import java.util.Collections;
-import java.util.List;
-import java.util.function.Function;
+import io.lhstore.protocol.wire.Configuration;
+import java.util.function.IntFunction;
 
 /**
  * The restart rule's test, for elections, commits and confirmation rounds alike. A replica that restarted may have an
  * old disk, so until it is proven it never stands in for a missing voter. One that was emptied is never part of the
  * majority either: all that its word shows is that no voter is missing. Even that is enough only among the
  * present voters: former ones may have any disks.
+ *
+ * <p>Disks go back in time one after another, so unproven answers may be added up only if all their starts were running
+ * at one moment. Callers therefore count one only for a question that was asked after they first heard of its start.
  */
 final class Quorum {
     private Quorum() {}
@@ -18,44 +19,19 @@ final class Quorum {
         return voters / 2 + 1;
     }
 
-    /** Whether voters in these standings are a quorum of so many. */
-    static boolean reached(int voters, Collection<Standing> agreeing) {
-        int any = agreeing.size() - Collections.frequency(agreeing, Standing.VOID);
-        int intact = any - Collections.frequency(agreeing, Standing.EMPTIED);
-        return reached(voters, any, intact, Collections.frequency(agreeing, Standing.PROVEN));
-    }
-
-    private static boolean reached(int voters, int any, int intact, int proven) {
-        int majority = majority(voters);
-        return proven >= majority || intact > majority || (any == voters && intact >= majority);
-    }
-
-    /** The highest number that a quorum has reached. */
-    static long highest(List<Progress> voters, Function<Progress, Reach> reaches) {
-        long best = 0;
-        for (Progress voter : voters) {
-            Reach reach = reaches.apply(voter);
-            best = highestIfReached(voters, reaches, best, reach.counted);
-            best = highestIfReached(voters, reaches, best, reach.intact);
-            best = highestIfReached(voters, reaches, best, reach.proven);
-        }
-        return best;
-    }
-
-    private static long highestIfReached(
-            List<Progress> voters, Function<Progress, Reach> reaches, long best, long number) {
-        if (number <= best) {
-            return best;
-        }
+    /** @param agreement the standing in which a node has agreed, and {@link Standing#VOID} if it has not */
+    static boolean reached(Configuration configuration, IntFunction<Standing> agreement) {
+        int voters = configuration.getVotersCount();
         int any = 0;
         int intact = 0;
         int proven = 0;
-        for (Progress voter : voters) {
-            Reach reach = reaches.apply(voter);
-            any += reach.counted >= number ? 1 : 0;
-            intact += reach.intact >= number ? 1 : 0;
-            proven += reach.proven >= number ? 1 : 0;
+        for (int i = 0; i < voters; i++) {
+            Standing standing = agreement.apply(configuration.getVoters(i));
+            any += standing != Standing.VOID ? 1 : 0;
+            intact += standing.isIntact() ? 1 : 0;
+            proven += standing == Standing.PROVEN ? 1 : 0;
         }
-        return reached(voters.size(), any, intact, proven) ? number : best;
+        int majority = majority(voters);
+        return proven >= majority || intact > majority || (any == voters && intact >= majority);
     }
 }

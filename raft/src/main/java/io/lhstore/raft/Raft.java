@@ -481,6 +481,11 @@ public final class Raft {
         return boot;
     }
 
+    /** Which start an answer is from. That no longer matters once it is proven. */
+    long unprovenBoot() {
+        return isProven() ? 0 : boot;
+    }
+
     long commit() {
         return commit;
     }

@@ -7,12 +7,37 @@ final class Reach {
     long intact;
     long proven;
 
+    private long boot;
+
+    /** The first number that was given out after {@link #boot} was heard of. Unproven answers count from here on. */
+    private long since;
+
+    /** Call before an unproven answer is counted. Returns whether it is the first in a row from that start. */
+    boolean meet(long answeringBoot, long nextNumber) {
+        if (boot == answeringBoot) {
+            return false;
+        }
+        boot = answeringBoot;
+        since = nextNumber;
+        return true;
+    }
+
+    Standing standingAt(long number) {
+        if (number <= proven) {
+            return Standing.PROVEN;
+        }
+        if (number < since || number > counted) {
+            return Standing.VOID;
+        }
+        return number <= intact ? Standing.RESTARTED : Standing.EMPTIED;
+    }
+
     void raise(long number, Standing standing) {
         any = Math.max(any, number);
         if (standing != Standing.VOID) {
             counted = Math.max(counted, number);
         }
-        if (standing.compareTo(Standing.EMPTIED) > 0) {
+        if (standing.isIntact()) {
             intact = Math.max(intact, number);
         }
         if (standing == Standing.PROVEN) {

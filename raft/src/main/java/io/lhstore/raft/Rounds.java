@@ -58,12 +58,16 @@ final class Rounds {
     }
 
     void confirmedBy(Progress follower, RaftMessage message) {
+        if (!message.getProven() && follower.round.meet(message.getBoot(), startedRound + 1)) {
+            // Only a later round can count on that start, and it stands in for all earlier ones.
+            roundWanted |= isAwaited();
+        }
         follower.round.raise(message.getRound(), Standing.of(message));
         countConfirmations();
     }
 
     private void countConfirmations() {
-        confirmedRound = Math.max(confirmedRound, Quorum.highest(members.voters(), p -> p.round));
+        confirmedRound = members.highestAgreed(p -> p.round, confirmedRound);
     }
 
     /** Asks those first who confirmed most recently, and of equals the fit ones. */

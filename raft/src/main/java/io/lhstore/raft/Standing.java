@@ -21,6 +21,10 @@ enum Standing {
         return sender.getProven() ? PROVEN : sender.getEmptied() ? EMPTIED : RESTARTED;
     }
 
+    boolean isIntact() {
+        return this == RESTARTED || this == PROVEN;
+    }
+
     RaftMessage.Builder sign(RaftMessage.Builder message) {
         return message.setProven(this == PROVEN).setEmptied(this == EMPTIED);
     }

@@ -16,6 +16,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * One group under a scheduler with no notion of time: each step picks any enabled action, with weights drawn from the
@@ -23,18 +24,19 @@ import java.util.function.Consumer;
  */
 final class RaftSimulation {
     private static final int STEPS = 4000;
+    private static final int EXCHANGE_ROUNDS = 12;
     private static final int HEALING_ROUNDS = 1000;
 
-    private record Packet(int from, int to, Consumer<SimulatedReplica> delivery) {}
+    record Packet(int from, int to, Consumer<SimulatedReplica> delivery) {}
 
     final SplittableRandom random;
     final Map<String, Integer> counts = new TreeMap<>();
 
     boolean beatsAlways;
     private final boolean trustEveryDisk;
-    private final List<SimulatedReplica> replicas = new ArrayList<>();
+    final List<SimulatedReplica> replicas = new ArrayList<>();
     private final List<Consumer<SimulatedReplica>> actions = new ArrayList<>();
-    private final List<Packet> network = new ArrayList<>();
+    final List<Packet> network = new ArrayList<>();
     private final List<Packet> delayed = new ArrayList<>();
     private final Map<Integer, Disk> copies = new HashMap<>();
     private final Map<Long, Leader> leaders = new HashMap<>();
@@ -46,6 +48,7 @@ final class RaftSimulation {
     private final Set<SimulatedReplica> forgetful = new HashSet<>();
     private SimulatedReplica oldCopy;
     private boolean majorityLost;
+    private Straggler straggler;
     private int cutOff;
     private int proposals;
 
@@ -56,6 +59,20 @@ final class RaftSimulation {
         int voters = random.nextInt(3) == 0 ? random.nextInt(4, 8) : 3;
         losesMajorities = random.nextInt(4) == 0 && !trustEveryDisk;
         fewestVoters = random.nextBoolean() ? voters : 3;
+        found(voters, voters + random.nextInt(3));
+        drawActions();
+    }
+
+    /** For a script, which takes each step itself. */
+    RaftSimulation(int voters, int nodes) {
+        random = new SplittableRandom(0);
+        trustEveryDisk = false;
+        losesMajorities = false;
+        fewestVoters = voters;
+        found(voters, nodes);
+    }
+
+    private void found(int voters, int nodes) {
         Configuration.Builder first = Configuration.newBuilder();
         for (int id = 1; id <= voters; id++) {
             first.addVoters(id);
@@ -64,11 +81,10 @@ final class RaftSimulation {
         RaftState born = RaftState.newBuilder()
                 .setBase(LogPoint.newBuilder().setConfiguration(configuration))
                 .build();
-        for (int id = 1, nodes = voters + random.nextInt(3); id <= nodes; id++) {
+        for (int id = 1; id <= nodes; id++) {
             replicas.add(new SimulatedReplica(id, id <= voters ? new Disk(born, false) : Disk.NEW, this));
             copies.put(id, replicas.getLast().disk);
         }
-        drawActions();
     }
 
     private void drawActions() {
@@ -95,14 +111,22 @@ final class RaftSimulation {
         sometimes(2, replica -> replica.fit = random.nextInt(4) > 0);
         sometimes(3, SimulatedReplica::crash);
         sometimes(3, replica -> copies.put(replica.id, replica.disk));
-        sometimes(3, this::rollBack);
+        sometimes(3, replica -> rollBack(replica, copies.get(replica.id)));
         sometimes(3, this::empty);
         sometimes(10, RaftSimulation::trustIfEmptied);
+        if (random.nextInt(4) == 0) {
+            often(20, this::strand);
+            often(40, this::meetStraggler);
+        }
     }
 
     void run() {
         for (int step = 0; step < STEPS; step++) {
-            actions.get(random.nextInt(actions.size())).accept(replicas.get(random.nextInt(replicas.size())));
+            Consumer<SimulatedReplica> action = actions.get(random.nextInt(actions.size()));
+            SimulatedReplica replica = replicas.get(random.nextInt(replicas.size()));
+            if (straggler == null || straggler.replica != replica) {
+                action.accept(replica);
+            }
             settle();
         }
         heal();
@@ -110,6 +134,7 @@ final class RaftSimulation {
 
     private void heal() {
         beatsAlways = false;
+        straggler = null;
         cutOff = 0;
         replicas.forEach(replica -> replica.fit = true);
         long before = lastApplied();
@@ -137,7 +162,7 @@ final class RaftSimulation {
         count("lost majorities that waited");
     }
 
-    private void settle() {
+    void settle() {
         for (SimulatedReplica replica : replicas) {
             if (trustEveryDisk && !replica.raft.isProven()) {
                 replica.raft.trust();
@@ -175,7 +200,8 @@ final class RaftSimulation {
     }
 
     void send(int from, int to, Consumer<SimulatedReplica> delivery) {
-        network.add(new Packet(from, to, delivery));
+        boolean held = straggler != null && (from == straggler.replica.id || to == straggler.replica.id);
+        (held ? straggler.held : network).add(new Packet(from, to, delivery));
     }
 
     void later(SimulatedReplica replica, Runnable action) {
@@ -264,10 +290,80 @@ final class RaftSimulation {
     }
 
     /** Nothing shows that a disk is an old copy, so the guarantee covers one, as part of a minority. */
-    private void rollBack(SimulatedReplica replica) {
-        if ((oldCopy == null || oldCopy == replica) && 2 * forgetfulWith(replica) < fewestVoters) {
+    private boolean rollBack(SimulatedReplica replica, Disk copy) {
+        boolean covered = (oldCopy == null || oldCopy == replica) && 2 * forgetfulWith(replica) < fewestVoters;
+        if (covered) {
             oldCopy = replica;
-            forget(replica, copies.get(replica.id));
+            forget(replica, copy);
+        }
+        return covered;
+    }
+
+    /** A leader or a new candidate is cut off and paused with a question open, and the others go on without it. */
+    private void strand(SimulatedReplica replica) {
+        Leader leader = replica.raft.leading();
+        if (straggler != null || (leader == null && random.nextInt(4) > 0)) {
+            return;
+        }
+        straggler = new Straggler(replica, this);
+        if (leader == null) {
+            replica.raft.takeOver();
+        } else {
+            propose(leader);
+        }
+        if (random.nextBoolean()) {
+            straggler.meet(replicas.get(random.nextInt(replicas.size())));
+        }
+    }
+
+    /** One disk after another goes back to the straggler's time, and answers it. Now and then it is let back. */
+    private void meetStraggler(SimulatedReplica replica) {
+        if (straggler == null) {
+            return;
+        }
+        if (random.nextInt(20) == 0) {
+            delayed.addAll(straggler.held);
+            straggler = null;
+        } else if (oldCopy != null || !straggler.isLeftBehindBy(replica)) {
+            makeHeadway(replica);
+        } else if (rollBack(replica, straggler.diskOf(replica))) {
+            count(straggler.meet(replica) ? "successive old disks met a straggler" : "old disks met a straggler");
+        }
+    }
+
+    /** Random steps seldom prove two disks within one run, so the others get a calm spell with a leader. */
+    private void makeHeadway(SimulatedReplica candidate) {
+        List<SimulatedReplica> others =
+                replicas.stream().filter(other -> other != straggler.replica).toList();
+        if (others.stream().allMatch(other -> other.raft.leading() == null)) {
+            candidate.raft.takeOver();
+        }
+        for (int beat = 0; beat < 3; beat++) {
+            others.forEach(this::tick);
+            exchange(network, others.stream().map(other -> other.id).toList());
+        }
+    }
+
+    /** Delivers what these replicas send each other, and syncs their disks, for some round trips. */
+    void exchange(List<Packet> packets, List<Integer> nodes) {
+        Predicate<Packet> among = packet -> nodes.contains(packet.from) && nodes.contains(packet.to);
+        for (int round = 0; round < EXCHANGE_ROUNDS; round++) {
+            for (int node : nodes) {
+                SimulatedReplica replica = replicas.get(node - 1);
+                replica.finishInstall();
+                replica.raft.flush();
+                replica.sync(Integer.MAX_VALUE);
+                settle();
+            }
+            List<Packet> due = packets.stream().filter(among).toList();
+            if (due.isEmpty()) {
+                return;
+            }
+            packets.removeIf(among);
+            for (Packet packet : due) {
+                packet.delivery.accept(replicas.get(packet.to - 1));
+                settle();
+            }
         }
     }
 

@@ -33,6 +33,7 @@ class RaftSimulationTest {
                         "hand-overs",
                         "replicas discarded",
                         "old disks proven again",
+                        "successive old disks met a straggler",
                         "several disks lost at once",
                         "lost majorities that waited");
     }
