@@ -336,12 +336,13 @@ public final class Pending implements BucketListener {
 
     /**
      * Whether it is new since the older set, so that any observer of its name in that was dropped in between. But a
-     * recovery of the control group may have forgotten one that nobody dropped, and the same definition brings that back.
+     * recovery of the control group may have forgotten one, and if nothing was dropped, the same definition brings that back.
      */
     private static boolean isSuccessor(ObserverDefinition observer, ObserverSet newer, ObserverSet older) {
         long birth = newer.getBirthsOrDefault(observer.getName(), 0);
         return birth > older.getVersion()
                 && !(Generations.isReplaced(older.getVersion(), birth)
+                        && newer.getLastDrop() < older.getVersion()
                         && older.getObserversList().contains(observer));
     }
 

@@ -44,6 +44,19 @@ class PendingTest {
                 .isFalse();
     }
 
+    @Test
+    void aDropThatTheBucketHasMissedEndsItAcrossARecoveryAndAnEarlierOneDoesNot() {
+        ObserverSet.Builder again = set(RECOVERED + 2, RECOVERED + 2, "c").toBuilder();
+        assertThat(keepsBacklog(set(5, 4, "c"), again.setLastDrop(RECOVERED).build()))
+                .isFalse();
+        assertThat(keepsBacklog(set(5, 4, "c"), again.setLastDrop(5).build())).isFalse();
+        assertThat(keepsBacklog(set(5, 4, "c"), again.setLastDrop(4).build())).isTrue();
+        assertThat(keepsBacklog(
+                        set(5, 4, "c"),
+                        again.setLastDrop(RECOVERED).putBirths("o", 4).build()))
+                .isTrue();
+    }
+
     private static boolean keepsBacklog(ObserverSet older, ObserverSet newer) {
         Pending pending = new Pending(PendingState.getDefaultInstance(), 0, null);
         pending.define(older);

@@ -21,4 +21,20 @@ class ObserverCatalogTest {
 
         assertThat(catalog.observers().getBirthsMap()).containsOnlyKeys("after");
     }
+
+    @Test
+    void aDropOfAnyNameIsRecordedOnceEveryReplicaGoesByIt() {
+        Layout layout = new Layout();
+        layout.apply(Table.newBuilder().setVersion(1).setFeatureLevel(4).build());
+        ObserverCatalog catalog = new ObserverCatalog(layout);
+        catalog.define(ObserverDefinition.newBuilder().setName("known").build());
+        catalog.drop("known");
+        assertThat(catalog.observers().getLastDrop()).isZero();
+
+        layout.apply(
+                layout.since(1).toBuilder().setVersion(2).setFeatureLevel(5).build());
+        catalog.drop("forgotten");
+
+        assertThat(catalog.observers().getLastDrop()).isEqualTo(2);
+    }
 }
