@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -325,7 +326,11 @@ class ShelfFaultsTest extends Script {
         long dropping = hold();
         defineUnheard(prefix);
         long redefining = hold();
-        assertThat(isRefused(redefining)).isTrue();
+        for (long torn : List.of(dropping, redefining)) {
+            assertThat(listed(Range.ALL, torn).size()).isBetween(1, all.size() - 1);
+            assertThat(isRefused(torn)).isTrue();
+            assertThat(savedAt(torn)).isEmpty();
+        }
         table.release();
         seconds(3);
 
@@ -379,7 +384,7 @@ class ShelfFaultsTest extends Script {
                 .isEmpty();
     }
 
-    @KnownIssue("the dropped notifications")
+    @Test
     void aBucketAppliesADropAndARedefinitionThatItHearsOfTogetherWithARecovery() {
         controlNodes = 3;
         start(3, 3);
@@ -403,6 +408,35 @@ class ShelfFaultsTest extends Script {
         assertThat(listed(Range.ALL, timestamp()))
                 .as("the dropped notifications")
                 .isEmpty();
+    }
+
+    @Test
+    void aSnapshotIsTornThoughTheFirstBucketToAnswerKnowsOfNoDrop() {
+        controlNodes = 3;
+        start(3, 3);
+        List<Hold<PeerMessage>> tables = new ArrayList<>();
+        IntConsumer deafen = bucket -> tables.add(hold(PeerMessage.class, PeerMessage::hasDirective)
+                .to(leader(bucket).port()));
+        IntStream.of(1, 2).forEach(deafen);
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setDefineObserver(definition("c"))));
+        seconds(1);
+        writeRows("row", 12);
+        deafen.accept(0);
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setDropObserver(NAME)));
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setDefineObserver(definition("c"))));
+        tables.subList(0, 2).forEach(Hold::stopCatching);
+        seconds(2);
+        assertThat(survey()).extracting(BucketBacklog::getVersion).containsOnly(1L, 3L);
+        long snapshot = hold();
+        assertThat(listed(Range.ALL, snapshot)).isNotEmpty();
+
+        Hold<Request> late =
+                hold(Request.class, request -> request.hasAskBacklog() && Keys.position(request.getKey()) == 0);
+        CompletableFuture<Boolean> refused = refusal(snapshot);
+        seconds(1);
+        late.release();
+        assertThat(await(refused)).isTrue();
+        tables.getLast().release();
     }
 
     @Test
@@ -449,17 +483,22 @@ class ShelfFaultsTest extends Script {
     }
 
     private boolean isRefused(long snapshot) {
-        return await(on(
+        return await(refusal(snapshot));
+    }
+
+    private CompletableFuture<Boolean> refusal(long snapshot) {
+        return on(
                 someone,
-                () -> Backlogs.requireWhole(someone.engine, snapshot, NAME).handle((_, failure) -> {
-                    if (failure != null) {
-                        assertThat(failure)
-                                .rootCause()
-                                .isInstanceOf(RefusedException.class)
-                                .hasMessageContaining("dropped");
-                    }
-                    return failure != null;
-                })));
+                () -> Backlogs.requireWhole(someone.engine, snapshot, Range.ALL, NAME)
+                        .handle((_, failure) -> {
+                            if (failure != null) {
+                                assertThat(failure)
+                                        .rootCause()
+                                        .isInstanceOf(RefusedException.class)
+                                        .hasMessageContaining("dropped");
+                            }
+                            return failure != null;
+                        }));
     }
 
     /** A snapshot from when the first bucket has yet to hear of a drop that the second has followed. */

@@ -235,7 +235,8 @@ public final class ClusterObservers implements Observers {
         Set<String> checked = new HashSet<>();
         return listed(driver, snapshot, bucket).map(notification -> {
             if (!checked.contains(notification.observer())) {
-                checked.add(driver.await(engine -> Backlogs.requireWhole(engine, timestamp, notification.observer())));
+                checked.add(driver.await(
+                        engine -> Backlogs.requireWhole(engine, timestamp, bucket, notification.observer())));
             }
             return notification;
         });

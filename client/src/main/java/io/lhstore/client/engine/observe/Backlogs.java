@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -83,21 +82,16 @@ public final class Backlogs {
                     first.completeExceptionally(Engine.cause(failure));
                     return null;
                 });
-        return first.thenCompose(witness -> mayBeTorn(engine, witness)
-                .thenCompose(
-                        doubt -> doubt ? tornAt(engine, snapshot) : CompletableFuture.completedFuture(Set.<String>of()))
+        return first.thenCompose(witness -> tornIn(engine, snapshot, List.of(witness))
                 .thenApply(torn -> inSnapshot(witness).stream()
                         .filter(observer -> !torn.contains(observer.getName()))
                         .toList()));
     }
 
-    /** Gives that name, or refuses if the snapshot has only a part of that observer's backlog. */
-    public static CompletableFuture<String> requireWhole(Engine engine, long snapshot, String observer) {
-        return observersAt(engine, snapshot)
-                .thenCompose(
-                        whole -> whole.stream().map(ObserverDefinition::getName).anyMatch(observer::equals)
-                                ? CompletableFuture.completedFuture(Set.<String>of())
-                                : tornAt(engine, snapshot))
+    /** Gives that name, or refuses if what that range has in the snapshot is only a part of that observer's backlog. */
+    public static CompletableFuture<String> requireWhole(Engine engine, long snapshot, Range range, String observer) {
+        return ask(engine, List.of(range), snapshot, Long.MAX_VALUE, new ArrayList<>())
+                .thenCompose(buckets -> tornIn(engine, snapshot, buckets))
                 .thenApply(torn -> {
                     if (torn.contains(observer)) {
                         throw new RefusedException("the observer " + observer + " was being dropped at timestamp "
@@ -107,64 +101,57 @@ public final class Backlogs {
                 });
     }
 
+    /** At least those of these buckets' observers that were being dropped at the snapshot. Only in doubt are all asked. */
+    private static CompletableFuture<Set<String>> tornIn(Engine engine, long snapshot, List<BucketBacklog> buckets) {
+        return mayBeTorn(engine, buckets)
+                .thenCompose(doubt -> doubt
+                        ? ofAll(engine, snapshot, Long.MAX_VALUE).thenApply(Backlogs::torn)
+                        : CompletableFuture.completedFuture(Set.of()));
+    }
+
     /** A bucket follows a drop only once the control group has confirmed it. */
-    private static CompletableFuture<Boolean> mayBeTorn(Engine engine, BucketBacklog witness) {
-        List<ObserverDefinition> seen = inSnapshot(witness);
-        if (seen.isEmpty()
-                || witness.getDroppedSinceCount() + witness.getDefinedSinceCount() + witness.getRedefinedCount() > 0) {
-            return CompletableFuture.completedFuture(!seen.isEmpty());
+    private static CompletableFuture<Boolean> mayBeTorn(Engine engine, List<BucketBacklog> buckets) {
+        List<BucketBacklog> witnesses =
+                buckets.stream().filter(bucket -> !inSnapshot(bucket).isEmpty()).toList();
+        if (witnesses.isEmpty() || witnesses.stream().anyMatch(Backlogs::remembersChanges)) {
+            return CompletableFuture.completedFuture(!witnesses.isEmpty());
         }
         return new Orders(engine, CONFIRMING_MILLIS)
                 .header()
                 .handle((table, failure) -> failure != null
                         || (table.getVersion() != 0
-                                && !seen.stream()
-                                        .allMatch(observer -> isStillIn(table.getObservers(), observer, witness))));
+                                && !witnesses.stream().allMatch(witness -> areStillIn(table.getObservers(), witness))));
     }
 
-    private static boolean isStillIn(ObserverSet now, ObserverDefinition observer, BucketBacklog witness) {
-        return now.getObserversList().contains(observer)
-                && now.getBirthsOrDefault(observer.getName(), 0) == birth(witness, observer.getName());
+    private static boolean remembersChanges(BucketBacklog bucket) {
+        return bucket.getDroppedSinceCount() + bucket.getDefinedSinceCount() + bucket.getRedefinedCount() > 0;
+    }
+
+    private static boolean areStillIn(ObserverSet now, BucketBacklog witness) {
+        return inSnapshot(witness).stream()
+                .allMatch(observer -> now.getObserversList().contains(observer)
+                        && now.getBirthsOrDefault(observer.getName(), 0) == birth(witness, observer.getName()));
     }
 
     private static long birth(BucketBacklog bucket, String observer) {
         return bucket.getInSnapshot().getBirthsOrDefault(observer, 0);
     }
 
-    /**
-     * The observers that were being dropped at that snapshot: some buckets have their notifications in it, and others had
-     * given them up, or had the next observer of that name already.
-     */
-    private static CompletableFuture<Set<String>> tornAt(Engine engine, long snapshot) {
-        return ofAll(engine, snapshot, Long.MAX_VALUE).thenApply(all -> {
-            // For each name that a bucket had, the oldest definitions that such a bucket has now.
-            Map<String, Long> had = new TreeMap<>();
-            Set<String> dropped = new TreeSet<>();
-            Map<String, Long> births = new TreeMap<>();
-            Set<String> torn = new TreeSet<>();
-            for (BucketBacklog bucket : all) {
-                for (String name : namesAt(bucket)) {
-                    had.merge(name, bucket.getVersion(), Math::min);
-                    long birth = birth(bucket, name);
-                    if (births.computeIfAbsent(name, first -> birth) != birth) {
-                        torn.add(name);
-                    }
-                }
-                dropped.addAll(bucket.getDroppedSinceList());
-            }
-            for (BucketBacklog bucket : all) {
-                List<String> own = namesAt(bucket);
-                had.forEach((name, version) -> {
-                    // Otherwise this bucket is only late to learn of a definition.
-                    boolean isAhead = bucket.getVersion() > version
-                            && !bucket.getDefinedSinceList().contains(name);
-                    if (!own.contains(name) && (isAhead || dropped.contains(name))) {
-                        torn.add(name);
-                    }
-                });
-            }
-            return torn;
-        });
+    /** The observers that one bucket had in the snapshot, and another did not share. */
+    private static Set<String> torn(List<BucketBacklog> all) {
+        Map<String, Long> births = new TreeMap<>();
+        all.forEach(bucket -> namesAt(bucket).forEach(name -> births.putIfAbsent(name, birth(bucket, name))));
+        births.entrySet()
+                .removeIf(had -> all.stream().allMatch(bucket -> shares(bucket, had.getKey(), had.getValue())));
+        return births.keySet();
+    }
+
+    /** Whether it had that very observer too, or was only late to learn of it: it has it now, or has yet to hear of it. */
+    private static boolean shares(BucketBacklog bucket, String name, long birth) {
+        return inSnapshot(bucket).stream()
+                        .anyMatch(observer -> observer.getName().equals(name))
+                ? birth(bucket, name) == birth
+                : bucket.getVersion() < birth;
     }
 
     private static List<String> namesAt(BucketBacklog bucket) {
