@@ -71,6 +71,7 @@ the [manual](../README.md#manual) describes the product.
 - [Beyond memory: PostgreSQL, the roofline and the stalls](storage-beyond-memory.md)
 - [Storage's regulators, each by itself](storage-regulators.md)
 - [Deleted means gone](erasure.md)
+- [Clean-up after a commit from the future](far-commits.md)
 - [The shared log: recycled segments, direct writes, and no names to sync](shared-log.md)
 - [Large values on a small node](large-values.md)
 - [The garbage collector and a node's memory](garbage-collector.md)

@@ -9,10 +9,8 @@
 **Fix.** `CommitCheck` refuses a commit, primary or secondary, that is over ten minutes ahead of the oracle. It asks the oracle only if the timestamp is that far ahead of both its last answer and the node's clock.
 After a version that an earlier release accepted, [pruning](copy-under-hold-keeps-values.md) erases dead values, whatever the floor. `ErasureTest` and `RowsModelTest` cover that.
 
-**Still open.** On such a node the floor stays below all new stamps. So deleted keys' names and the tombstones stay, and so does the space of value files. `ErasureTest` keeps the names as an expected failure.
-To cap the stamps would let compactions drop the version before the far one, which reads still need. A draft copied each such predecessor to a note, and then raised the floor above the safe point.
-It was dropped before it ran: it changed every read of an old version, and went by the node's clock, so it would also have set in on a sound cluster whose oracle is ahead.
+That left the floor below all new stamps, so deleted keys' names, the tombstones and the space of value files stayed. `FarCommits` now [lets the floor rise](../far-commits.md).
 
-**Test.** `FarCommitTest`. Without the fix both kinds of commit were answered with OK.
+**Test.** `FarCommitTest`. Without the fix both kinds of commit were answered with OK. Without `FarCommits`, `ErasureTest` finds a deleted name after a day, and 40 MB of cleared values keep their space.
 
 **Cost.** Two comparisons for each commit, and one question after the oracle has jumped. Not measured. A false timestamp within the margin holds clean-up back for up to ten minutes.

@@ -22,6 +22,8 @@ import io.lhstore.storage.rocks.State;
 import io.lhstore.storage.rows.CheckpointFiles;
 import io.lhstore.storage.rows.Clears;
 import io.lhstore.storage.rows.DeadRanges;
+import io.lhstore.storage.rows.FarCommits;
+import io.lhstore.storage.rows.LongBurials;
 import io.lhstore.storage.rows.RangeExport;
 import io.lhstore.storage.rows.RowWriter;
 import io.lhstore.storage.rows.Scans;
@@ -67,6 +69,8 @@ final class RocksRows implements Rows, AutoCloseable {
     private final Census census;
     private final ValueCleaner cleaner;
     private final Compactor compactor;
+    private final LongBurials burials;
+    private final FarCommits farCommits;
     private final Eraser eraser;
     private final DeadRanges dead = new DeadRanges();
     private final List<RangeExport> exports = new CopyOnWriteArrayList<>();
@@ -107,7 +111,9 @@ final class RocksRows implements Rows, AutoCloseable {
         census = new Census(values, sample);
         cleaner = new ValueCleaner(database, values, reader, writer, sample, census, disk);
         compactor = new Compactor(database, writer::drain, dead);
-        eraser = new Eraser(database, values, reader, writer, compactor, this::isExported);
+        burials = new LongBurials(database, reader, writer, disk);
+        farCommits = new FarCommits(database, values, reader, writer);
+        eraser = new Eraser(database, values, reader, writer, burials, compactor, this::isExported);
     }
 
     static void create(Path folder, long memoryBytes, Disk disk) throws IOException {
@@ -236,6 +242,7 @@ final class RocksRows implements Rows, AutoCloseable {
     @Override
     public synchronized void collect(long safePoint) {
         database.run(() -> {
+            burials.finish();
             raiseFloor(safePoint);
             staging.changeIndex.forgetBelow(Math.min(safePoint, deletionsFrom));
             cleaner.clean(floor, writer.stamp());
@@ -246,7 +253,7 @@ final class RocksRows implements Rows, AutoCloseable {
                 writer.flush();
                 raiseFloor(safePoint);
             }
-            collector.sweepNotes(safePoint, commitsFrom, Math.min(floor + 1, deletionsFrom));
+            collector.sweepNotes(safePoint, commitsFrom, Math.min(Math.min(floor + 1, safePoint), deletionsFrom));
             isCleaning = cleaner.isAtWork();
         });
     }
@@ -262,7 +269,7 @@ final class RocksRows implements Rows, AutoCloseable {
             safePoint = Math.max(safePoint, newSafePoint);
             // A read at the safe point looks at the stamp just below it. Later stamps must not fall below the
             // floor, not even after a crash.
-            allowed = Math.min(safePoint - 1, writer.flushedStamp() + 1);
+            allowed = Math.min(Math.max(safePoint - 1, farCommits.floorLimit()), writer.flushedStamp() + 1);
             for (RangeExport export : exports) {
                 allowed = Math.min(allowed, export.floorLimit());
             }
@@ -274,7 +281,17 @@ final class RocksRows implements Rows, AutoCloseable {
     public synchronized void erase(long nowMillis, long withinMillis) {
         // A step flushes, which must not be what takes the last of the room.
         boolean hasRoom = disk.freeBytes() > database.tuning.stageBytes;
-        database.run(() -> eraser.erase(floor, nowMillis, withinMillis, hasRoom));
+        database.run(() -> {
+            if (hasRoom) {
+                farCommits.advance(nowMillis, withinMillis);
+            }
+            eraser.erase(floor, nowMillis, withinMillis, hasRoom);
+        });
+    }
+
+    @Override
+    public boolean observeOracle(long issued) {
+        return farCommits.observeOracle(issued);
     }
 
     @Override

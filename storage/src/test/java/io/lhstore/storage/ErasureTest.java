@@ -10,10 +10,12 @@ import io.lhstore.core.io.Encoding;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
-import io.lhstore.core.testing.KnownIssue;
+import io.lhstore.core.io.RowsContract;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.os.FaultyDisk;
+import io.lhstore.storage.rows.LongBurials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -23,6 +25,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,6 +45,7 @@ class ErasureTest {
     private static final ByteString MOVED = key("moved", "");
 
     private final SplittableRandom random = new SplittableRandom(1);
+    private final List<Version> hot = new ArrayList<>();
 
     @TempDir
     Path path;
@@ -293,13 +297,83 @@ class ErasureTest {
         assertThat(rows.read(far.key(), Long.MAX_VALUE)).isEqualTo(far);
     }
 
-    @KnownIssue("the files with the deleted value")
+    @Test
     void aCommitTimestampFarInTheFutureKeepsNoDeletedKeysName() throws Exception {
         commitFarInTheFuture();
         ByteString column = noise(SMALL);
         write(key("row", "").concat(column), null);
         releaseAll();
         assertErasedInADay(column);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {SMALL, LARGE})
+    void theFloorPassesFarCommitsAndLeavesAllThatCanBeRead(int bytes) throws Exception {
+        ByteString key = key("far", "");
+        Version near = write(key, noise(bytes));
+        List<Version> far = List.of(
+                new Version(key, time, 1L << 61, noise(bytes)),
+                new Version(key, (1L << 61) + 1, (1L << 61) + 2, null),
+                new Version(key, (1L << 61) + 3, (1L << 61) + 4, noise(bytes)));
+        rows.write(0, List.copyOf(far));
+        Version created = new Version(key("created", ""), time, 1L << 60, noise(bytes));
+        rows.write(0, List.of(created));
+        ByteString column = noise(SMALL);
+        write(key("row", "").concat(column), null);
+        Version held = write(key("held", ""), noise(bytes));
+        releaseAll();
+        Version later = write(held.key(), noise(bytes));
+        rows.flush();
+        restart();
+
+        assertErasedInADay(column);
+        assertThat(rows.read(held.key(), safePoint)).isEqualTo(held);
+        releaseAll();
+        assertErasedInADay(held.value());
+        restart();
+
+        assertThat(rows.read(held.key(), safePoint)).isEqualTo(later);
+        assertThat(rows.read(key, safePoint)).isEqualTo(near);
+        far.forEach(version -> assertThat(rows.read(key, version.commit() + 1)).isEqualTo(version));
+        assertThat(rows.read(created.key(), safePoint)).isNull();
+        assertThat(rows.read(created.key(), Long.MAX_VALUE)).isEqualTo(created);
+        try (Rows.Export export = rows.export(Range.ALL)) {
+            assertThat(RowsContract.drain(export))
+                    .containsExactlyInAnyOrder(near, far.get(0), far.get(1), far.get(2), created, later);
+        }
+    }
+
+    @Test
+    void spaceReturnsAfterAFarCommit() throws Exception {
+        Version near = write(key("far", ""), noise(LARGE));
+        commitFarInTheFuture();
+        for (int row = 0; row < 400; row++) {
+            write(key("row" + row, ""), noise(100_000));
+        }
+        rows.write(0, List.of(new RowChange.Clear(Range.ALL), near));
+        Version far = commitFarInTheFuture();
+        releaseAll();
+        passADay();
+
+        assertThat(rows.metrics().get("rows_value_file_bytes")).isLessThan(4_000_000);
+        assertThat(rows.read(far.key(), safePoint)).isEqualTo(near);
+        assertThat(rows.read(far.key(), Long.MAX_VALUE)).isEqualTo(far);
+    }
+
+    @Test
+    void anOracleThatIsAheadOfTheClockMakesNoCommitFar() throws Exception {
+        releaseAll();
+        time = Timestamps.ofMillis(now + 365 * DAY);
+        write(key("row", ""), noise(LARGE));
+        rows.flush();
+        rows.observeOracle(time);
+        long written = rows.metrics().get("rows_value_written_bytes_total");
+        pass(DAY);
+
+        assertThat(rows.metrics()).containsEntry("rows_value_written_bytes_total", written);
+        assertThat(rows.observeOracle(0)).isFalse();
+        pass(0);
+        assertThat(rows.observeOracle(0)).as("wants the oracle's time").isTrue();
     }
 
     private Version commitFarInTheFuture() {
@@ -355,15 +429,113 @@ class ErasureTest {
         assertErasedInADay(secret);
     }
 
-    @KnownIssue("the files with the deleted value")
+    @Test
     void aCopiedKeyThatIsWrittenVeryOftenUnderAHoldIsErased() throws Exception {
         ByteString secret = copyOfAHotKey();
         assertErasedInADay(secret);
     }
 
     @Test
-    void erasureIsLateUntilTheFloorPassesWhatItHadToLeave() throws Exception {
+    void aLongHistoryThatIsClearedUnderAHoldIsErased() throws Exception {
+        ByteString secret = copyUnderAHold(SMALL, null);
+        Version last = null;
+        for (int count = 0; count < 100_000; count++) {
+            last = write(MOVED, noise(SMALL));
+        }
+        rows.flush();
+        Version again = new Version(MOVED, 5, 6, noise(SMALL));
+        rows.write(0, List.of(new RowChange.Clear(Range.ALL), again));
+        rows.flush();
+
+        assertErasedInADay(secret);
+        assertGone(last.value());
+        assertThat(rows.read(MOVED, Long.MAX_VALUE)).isEqualTo(again);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aCrashBetweenTheBatchesOfAHotKeyLosesNoVersion(int batch) throws Exception {
         ByteString secret = copyOfAHotKey();
+        beforeBatchOfALongBurial(batch, () -> {
+            assertHotKeyIsWhole();
+            throw new IllegalStateException("crash");
+        });
+        assertThatThrownBy(this::passADay).hasMessage("crash");
+        rows.flush();
+        AtomicBoolean wentOn = new AtomicBoolean();
+        beforeBatchOfALongBurial(1, () -> wentOn.set(true));
+        assertHotKeyIsWhole();
+
+        safePoint = hot.get(hot.size() / 2).commit();
+        hot.removeIf(version -> version.commit() < safePoint);
+        rows.collect(safePoint);
+        assertThat(wentOn).as("finished before the floor rose").isTrue();
+        assertErasedInADay(secret);
+        restart();
+        assertHotKeyIsWhole();
+    }
+
+    @Test
+    void aHotKeyMayBeWrittenBetweenItsBatches() throws Exception {
+        ByteString secret = copyOfAHotKey();
+        betweenTwoBatches(() -> hot.add(write(MOVED, noise(SMALL))));
+        restart();
+
+        assertHotKeyIsWhole();
+        assertErasedInADay(secret);
+    }
+
+    @Test
+    void aHotKeyThatIsClearedBetweenItsBatchesStaysAway() throws Exception {
+        copyOfAHotKey();
+        betweenTwoBatches(() -> rows.write(0, List.of(new RowChange.Clear(Range.ALL))));
+
+        try (Rows.Export export = rows.export(Range.ALL)) {
+            assertThat(export.next(1)).isEmpty();
+        }
+    }
+
+    /** Returns when that burial has ended. */
+    private void betweenTwoBatches(Runnable change) throws Exception {
+        AtomicBoolean changed = new AtomicBoolean();
+        beforeBatchOfALongBurial(2, () -> {
+            change.run();
+            rows.flush();
+            changed.set(true);
+        });
+        for (now += DAY; !changed.get(); Thread.sleep(1)) {
+            rows.collect(safePoint);
+            rows.erase(now, DAY);
+        }
+    }
+
+    /** Restarts the rows. Each batch of later versions first asks for the free space. */
+    private void beforeBatchOfALongBurial(int batch, Runnable action) throws IOException {
+        rows.close();
+        rows = RocksRows.open(path, TestFolder.MEMORY_BYTES, new Disk(path) {
+            private int batches;
+
+            @Override
+            public long freeBytes() {
+                StackWalker stack = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+                if (stack.getCallerClass() == LongBurials.class && ++batches == batch) {
+                    action.run();
+                }
+                return super.freeBytes();
+            }
+        });
+    }
+
+    private void assertHotKeyIsWhole() {
+        for (int i = hot.size() - 1; i >= 0; i -= 97) {
+            assertThat(rows.read(MOVED, hot.get(i).commit() + 1)).isEqualTo(hot.get(i));
+        }
+    }
+
+    @Test
+    void erasureIsLateUntilTheFloorPassesWhatItHadNoRoomToPrune() throws Exception {
+        ByteString secret = copyOfAHotKey();
+        reopenOnAFullDisk();
         passADay();
         pass(7 * HOUR);
         assertThat(rows.isErasureLate(now, DAY)).isTrue();
@@ -377,7 +549,7 @@ class ErasureTest {
     private ByteString copyOfAHotKey() {
         ByteString secret = copyUnderAHold(SMALL, null);
         for (long bytes = 0; bytes < TestFolder.MEMORY_BYTES / 4; bytes += 400) {
-            write(MOVED, noise(400));
+            hot.add(write(MOVED, noise(400)));
         }
         rows.flush();
         return secret;
@@ -396,6 +568,11 @@ class ErasureTest {
     @Test
     void aFullDiskIsErasedToo() throws Exception {
         ByteString secret = writeAndDelete();
+        reopenOnAFullDisk();
+        assertErasedInADay(secret);
+    }
+
+    private void reopenOnAFullDisk() throws IOException {
         rows.close();
         rows = RocksRows.open(path, TestFolder.MEMORY_BYTES, new Disk(path) {
             @Override
@@ -403,7 +580,6 @@ class ErasureTest {
                 return 0;
             }
         });
-        assertErasedInADay(secret);
     }
 
     private ByteString writeAndDelete() throws IOException {
@@ -426,6 +602,6 @@ class ErasureTest {
                 Thread.sleep(2);
             } while (rows.metrics().get("erasure_running") > 0);
         }
-        assertThat(filesWith(secret)).as("the files with the deleted value").isEmpty();
+        assertGone(secret);
     }
 }

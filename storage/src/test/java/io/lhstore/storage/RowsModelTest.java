@@ -105,7 +105,7 @@ class RowsModelTest {
         run(seed, () -> {});
     }
 
-    /** The floor never reaches the stamps after such a commit, so only pruning removes versions. */
+    /** The safe point never reaches the stamps after such a commit, so the floor rises only by passes over all versions. */
     @ParameterizedTest
     @MethodSource("seeds")
     void agreesWithAMapAfterACommitFarInTheFuture(long seed) {

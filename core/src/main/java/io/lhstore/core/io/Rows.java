@@ -161,6 +161,14 @@ public interface Rows {
      */
     default void erase(long nowMillis, long withinMillis) {}
 
+    /**
+     * Tells {@link #erase} of a timestamp that the oracle has issued. Returns whether a commit seems far ahead of that and of
+     * the clock, so that the rows want a later one.
+     */
+    default boolean observeOracle(long issued) {
+        return false;
+    }
+
     /** Whether {@link #erase} has missed its deadline. It never waits, so the node's thread may ask. */
     default boolean isErasureLate(long nowMillis, long withinMillis) {
         return false;

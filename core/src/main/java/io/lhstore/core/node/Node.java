@@ -91,7 +91,7 @@ public final class Node {
         succession = new Succession(context, membership, starts, environment.network());
         reporter = new Reporter(context, replicas, membership, directory, router, sweeper);
         checkpoints = new Checkpoints(context, environment, replicas, membership, starts, highWater);
-        upkeep = new Upkeep(context, replicas, environment.log());
+        upkeep = new Upkeep(context, replicas, environment.log(), oracleWatch);
         lockMemory = new LockMemory(context, replicas, coordination, environment.network());
         activities = new Activities(context, replicas);
         recovery = new RecoveryDuties(context, replicas, highWater, succession::adopt);

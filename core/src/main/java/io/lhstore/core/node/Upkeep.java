@@ -2,6 +2,7 @@ package io.lhstore.core.node;
 
 import io.lhstore.core.io.Log;
 import io.lhstore.core.io.Workers.Lane;
+import io.lhstore.core.oracle.OracleWatch;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
@@ -18,6 +19,7 @@ final class Upkeep {
     private final Context context;
     private final Replicas replicas;
     private final Log log;
+    private final OracleWatch oracle;
     private final CommitKeeper keeper;
     private final Period period;
     private int rounds;
@@ -25,10 +27,11 @@ final class Upkeep {
     private boolean measuring;
     private boolean askingForSpace;
 
-    Upkeep(Context context, Replicas replicas, Log log) {
+    Upkeep(Context context, Replicas replicas, Log log, OracleWatch oracle) {
         this.context = context;
         this.replicas = replicas;
         this.log = log;
+        this.oracle = oracle;
         keeper = new CommitKeeper(context);
         period = context.every(Setting.REPORT_MILLIS);
         context.reserve.observeFreeSpace(log.freeBytes());
@@ -58,14 +61,22 @@ final class Upkeep {
         long now = context.clock.wall();
         long keptFrom = keeper.keptFrom();
         long deletionsFrom = context.deletionsFrom();
+        long issued = oracle.newest();
         context.log.afterSync(() -> context.rows.inBulk(
                 rows -> {
                     rows.keepCommitsFrom(keptFrom);
                     rows.keepDeletionsFrom(deletionsFrom);
                     rows.collect(safePoint);
+                    boolean wantsTime = rows.observeOracle(issued);
                     rows.erase(now, context.settings.get(Setting.ERASE_MILLIS));
+                    return wantsTime;
                 },
-                () -> collecting = false));
+                (Boolean wantsTime) -> {
+                    collecting = false;
+                    if (wantsTime) {
+                        oracle.refresh();
+                    }
+                }));
     }
 
     /** Not behind bulk work, during which the disk could fill unseen. */

@@ -4,6 +4,7 @@ import io.lhstore.protocol.Range;
 import io.lhstore.storage.gc.Compactor;
 import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.State;
+import io.lhstore.storage.rows.LongBurials;
 import io.lhstore.storage.rows.Pruning;
 import io.lhstore.storage.rows.RowWriter;
 import io.lhstore.storage.rows.Staging;
@@ -43,6 +44,7 @@ public final class Eraser {
     private final ValueLog values;
     private final VersionReader reader;
     private final RowWriter writer;
+    private final LongBurials burials;
     private final Compactor compactor;
     private final LongPredicate isExported;
     private final Sectors sectors;
@@ -65,6 +67,7 @@ public final class Eraser {
             ValueLog values,
             VersionReader reader,
             RowWriter writer,
+            LongBurials burials,
             Compactor compactor,
             LongPredicate isExported)
             throws RocksDBException {
@@ -72,6 +75,7 @@ public final class Eraser {
         this.values = values;
         this.reader = reader;
         this.writer = writer;
+        this.burials = burials;
         this.compactor = compactor;
         this.isExported = isExported;
         sectors = new Sectors(State.ERASED.read(database));
@@ -161,7 +165,8 @@ public final class Eraser {
             // The manifest is renewed by a compaction of the state, which so has a table for certain.
             writer.save(State.ERASED, sectors.save());
             writer.flush();
-            pruning = floor <= stampAtLastStep ? new Pruning(database, reader, writer, rangeWithFiles()) : null;
+            pruning =
+                    floor <= stampAtLastStep ? new Pruning(database, reader, writer, burials, rangeWithFiles()) : null;
             stampAtLastStep = writer.stamp();
         }
 

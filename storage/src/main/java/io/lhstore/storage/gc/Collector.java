@@ -121,6 +121,8 @@ public final class Collector {
     private boolean isSweepDue(long safePoint, long deletionsFrom) {
         long rest = Timestamps.ofMillis(SWEEP_MILLIS + notesLeft / NOTES_PER_MILLI_OF_REST);
         boolean holdEnded = sweptDeletionsFrom < Math.min(sweptAt, deletionsFrom);
-        return holdEnded || safePoint > Math.min(sweptAt + rest, Math.max(sweptAt, sweptStamp));
+        // Only after a far commit is the floor ahead of the safe point, and it then rises by itself.
+        boolean floorLeapt = floor > Math.max(safePoint, sweptFloor);
+        return holdEnded || floorLeapt || safePoint > Math.min(sweptAt + rest, Math.max(sweptAt, sweptStamp));
     }
 }

@@ -46,6 +46,12 @@ public final class Stored {
         return bytes.getLong(0);
     }
 
+    public Stored withStamp(long stamp) {
+        Stored copy = new Stored(key, encoded().clone());
+        copy.bytes.putLong(0, stamp);
+        return copy;
+    }
+
     public long commit() {
         return bytes.getLong(8);
     }

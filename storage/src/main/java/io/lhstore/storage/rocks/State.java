@@ -27,6 +27,8 @@ public enum State {
     VALUES,
     /** The range of each of those files. */
     VALUE_RANGES,
+    /** See {@code LongBurials}. */
+    BURIAL,
     /** See {@code Sectors}. */
     ERASED;
 

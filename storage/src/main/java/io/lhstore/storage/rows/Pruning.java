@@ -23,7 +23,8 @@ import org.rocksdb.WriteBatch;
  * or replaced by a version whose commit is below the safe point and whose stamp is not, as in a copy. Each gets a
  * tombstone with its own stamp, and compactions then drop it whatever the floor.
  *
- * <p>A lookup ends in the newest table that has the key. So the same batch writes the key's later versions again.
+ * <p>A lookup ends in the newest table that has the key. So the same batch writes the key's later versions again. If they
+ * are too many, {@link LongBurials} does it.
  */
 public final class Pruning {
     /** The node's writes wait while a batch is made. */
@@ -31,18 +32,20 @@ public final class Pruning {
 
     private static final int BYTES_PER_BATCH = 1 << 20;
 
-    /** A key's versions go through the heap, and into one batch. */
-    private static final int MOST_KEY_BYTES = 8 << 20;
-
     /** The range as RocksDB shows it at a stamp. Before {@link View#NEWEST}, all of that was cleared. */
     private record Layer(Range range, long stamp) {}
 
-    /** The stamps are newest first. Compactions would drop them anyway once the floor is above {@code replacedAt}. */
-    private record Dead(ByteString key, LongList stamps, long replacedAt) {}
+    /**
+     * Compactions would drop them anyway once the floor is above {@code replacedAt}.
+     *
+     * @param stamps newest first, and cut short if they are too many for a batch
+     */
+    private record Dead(ByteString key, LongList stamps, long oldest, long replacedAt) {}
 
     private final Database database;
     private final VersionReader reader;
     private final RowWriter writer;
+    private final LongBurials burials;
     private final Clears clears;
     private final long keyBytes;
     private final Deque<Layer> layers = new ArrayDeque<>();
@@ -53,12 +56,13 @@ public final class Pruning {
     private long leftToFloor;
 
     /** The clears that are not drained yet are left for the next pass. */
-    public Pruning(Database database, VersionReader reader, RowWriter writer, Range range) {
+    public Pruning(Database database, VersionReader reader, RowWriter writer, LongBurials burials, Range range) {
         this.database = database;
         this.reader = reader;
         this.writer = writer;
+        this.burials = burials;
         clears = writer.clears();
-        keyBytes = Math.min(MOST_KEY_BYTES, database.tuning.stageBytes);
+        keyBytes = History.pieceBytes(database);
         layers.add(new Layer(range, View.NEWEST));
         for (Clears.Clear clear : clears.through(writer.drainedStamp())) {
             if (clear.range().overlaps(range)) {
@@ -75,8 +79,8 @@ public final class Pruning {
     }
 
     /**
-     * The stamp that the floor must pass for the dead values that are left, or 0. A key keeps them if its versions are too
-     * many to be written at once.
+     * The stamp that the floor must pass for the dead values that are left, or 0. A key keeps them if the disk has no room
+     * to write its many versions again.
      */
     public long leftToFloor() {
         return leftToFloor;
@@ -101,34 +105,42 @@ public final class Pruning {
 
     private long advance(Layer layer, long budget, long safePoint, long floor) throws RocksDBException {
         Deque<Dead> found = new ArrayDeque<>();
+        List<Dead> tooLong = new ArrayList<>();
         try (StoredVersions stored = new StoredVersions(database, layer.stamp, layer.range.last())) {
             stored.seek(cursor == null ? Keys.startOf(layer.range.first()) : cursor);
             for (ByteString key; (key = stored.key()) != null && budget > 0 && found.size() < KEYS_PER_BATCH; ) {
                 LongList dead = new LongArrayList();
                 boolean isReplaced = layer.stamp != View.NEWEST;
                 boolean isKept = true;
+                long oldest = 0;
                 long replacedAt = isReplaced ? layer.stamp + 1 : 0;
                 for (Entry entry; (entry = stored.next(key)) != null; ) {
                     budget -= entry.bytes();
                     Stored version = entry.version();
-                    if (isReplaced && isKept && version != null && fits(key, dead.size() - 1)) {
-                        dead.add(entry.stamp());
+                    if (isReplaced && isKept && version != null) {
+                        oldest = entry.stamp();
+                        if (fits(key, dead.size() - 1)) {
+                            dead.add(oldest);
+                        }
                     }
                     replacedAt = isReplaced ? replacedAt : entry.stamp();
                     isReplaced |= version == null || version.commit() < safePoint;
                     // Compactions keep one entry below the floor.
                     isKept &= entry.stamp() >= floor;
                 }
-                if (!fits(key, dead.size())) {
-                    leftToFloor = Math.max(leftToFloor, replacedAt);
-                } else if (!dead.isEmpty()) {
-                    found.add(new Dead(key, dead, replacedAt));
+                if (!dead.isEmpty()) {
+                    (fits(key, dead.size()) ? found : tooLong).add(new Dead(key, dead, oldest, replacedAt));
                 }
             }
             cursor = stored.key();
         }
         while (!found.isEmpty()) {
-            writer.bypassStages(() -> bury(found));
+            writer.bypassStages(() -> bury(found, tooLong));
+        }
+        for (Dead dead : tooLong) {
+            if (!burials.bury(dead.key, dead.oldest, dead.stamps.getLong(0))) {
+                leftToFloor = Math.max(leftToFloor, dead.replacedAt);
+            }
         }
         return budget;
     }
@@ -138,7 +150,7 @@ public final class Pruning {
     }
 
     /** Takes some keys from the front, for one batch. */
-    private void bury(Deque<Dead> keys) throws RocksDBException {
+    private void bury(Deque<Dead> keys, List<Dead> tooLong) throws RocksDBException {
         List<Clears.Clear> drained = clears.through(writer.drainedStamp());
         try (StoredVersions stored = new StoredVersions(database, View.NEWEST, Range.ALL.last());
                 WriteBatch batch = new WriteBatch()) {
@@ -148,7 +160,7 @@ public final class Pruning {
                 long cleared = Clears.stampAt(drained, Keys.position(dead.key));
                 List<Entry> later = entriesAfter(stored, dead.key, Math.max(cleared, dead.stamps.getLong(0)));
                 if (later == null) {
-                    leftToFloor = Math.max(leftToFloor, dead.replacedAt);
+                    tooLong.add(dead);
                     break;
                 }
                 add(dead, later, batch);
@@ -180,12 +192,7 @@ public final class Pruning {
             batch.delete(Stored.stamped(key, stamp));
         }
         for (Entry entry : later.reversed()) {
-            Stored version = entry.version();
-            if (version == null) {
-                batch.delete(Stored.stamped(key, entry.stamp()));
-            } else {
-                batch.put(Stored.stamped(key, entry.stamp()), version.encoded());
-            }
+            entry.addTo(batch);
         }
     }
 }

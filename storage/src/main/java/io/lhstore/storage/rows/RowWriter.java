@@ -299,6 +299,19 @@ public final class RowWriter {
         file.retiredAt = nextStamp(0);
     }
 
+    /** A stamp that no change has. All later ones are above it, also after a crash once this is flushed. */
+    synchronized long skipStamp() {
+        return nextStamp(0);
+    }
+
+    /** The stamp for a version that is written again within {@link #bypassStages}. */
+    synchronized long stampBypassing(FlatKey key) {
+        if (watched != null) {
+            watched.add(key);
+        }
+        return nextStamp(0);
+    }
+
     private void stage(FlatKey key, Version version) {
         makeRoom();
         long next = nextStamp(version.commit());

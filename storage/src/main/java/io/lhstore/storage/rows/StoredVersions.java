@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.WriteBatch;
 
 /** All that RocksDB has of the versions up to a stamp: key by key, each key's newest first. It sees no stage. */
 final class StoredVersions implements AutoCloseable {
@@ -18,6 +19,15 @@ final class StoredVersions implements AutoCloseable {
     record Entry(ByteString key, long stamp, @Nullable Stored version) {
         int bytes() {
             return key.size() + (version == null ? Long.BYTES : version.encoded().length);
+        }
+
+        void addTo(WriteBatch batch) throws RocksDBException {
+            byte[] stamped = Stored.stamped(key.toByteArray(), stamp);
+            if (version == null) {
+                batch.delete(stamped);
+            } else {
+                batch.put(stamped, version.encoded());
+            }
         }
     }
 

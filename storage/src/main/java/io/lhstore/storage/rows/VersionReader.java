@@ -14,9 +14,13 @@ import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.View;
 import io.lhstore.storage.values.ValueLog;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 import org.rocksdb.Snapshot;
 import org.rocksdb.Status;
 
@@ -41,6 +45,12 @@ public final class VersionReader implements AutoCloseable {
     private volatile long floor;
 
     private volatile long safePoint;
+
+    /** See {@link FarCommits}. */
+    private volatile long liftedBelow;
+
+    /** The hashes of the keys of {@link LongBurials}. They stay, since a lookup or an export may have begun during one. */
+    private final Set<Integer> mergedKeys = ConcurrentHashMap.newKeySet();
 
     public VersionReader(
             Database database, Staging staging, Clears clears, ValueLog values, NewestCache cache, KeyFilter filter) {
@@ -91,6 +101,15 @@ public final class VersionReader implements AutoCloseable {
     /** The node refuses reads before this time, also after a crash. */
     public void observeSafePoint(long timestamp) {
         safePoint = timestamp;
+    }
+
+    void liftsBelow(long stamp) {
+        liftedBelow = stamp;
+    }
+
+    /** From now on, a lookup of the key does not end in the newest table that has it. */
+    void mergeTablesFor(ByteString key) {
+        mergedKeys.add(Arrays.hashCode(key.toByteArray()));
     }
 
     long safePoint() {
@@ -176,14 +195,21 @@ public final class VersionReader implements AutoCloseable {
         return new IllegalStateException("The rows point to a value that was freed or erased");
     }
 
-    /**
-     * A key's stamps rise with its commits, so this can bisect. It also tries the direct predecessor in each round,
-     * which is what ends the search, and is the usual answer.
-     */
     public Around around(@Nullable Stored newest, long time) throws RocksDBException {
         if (newest == null || newest.commit() < time) {
             return new Around(newest, null);
         }
+        Around found = bisect(newest, time);
+        // If it has been lifted meanwhile, the floor may have passed the stamps that were searched.
+        Stored again = newest.stamp() < liftedBelow ? newest(newest.key) : newest;
+        return again != null && again.stamp() == newest.stamp() ? found : around(again, time);
+    }
+
+    /**
+     * A key's stamps rise with its commits, so this can bisect. It also tries the direct predecessor in each round,
+     * which is what ends the search, and is the usual answer.
+     */
+    private Around bisect(Stored newest, long time) throws RocksDBException {
         Stored after = newest;
         // No version that committed at the time or later has a stamp up to this one.
         long low = Math.max(0, time - 1);
@@ -228,16 +254,29 @@ public final class VersionReader implements AutoCloseable {
 
     private byte @Nullable [] get(byte[] key, long stamp, @Nullable Snapshot snapshot) throws RocksDBException {
         if (stamp == View.NEWEST && snapshot == null) {
-            return database.rocks.get(newest.options, key);
+            return checked(database.rocks.get(newest.options, key), key, stamp, null);
         }
         try (View view = new View(stamp, snapshot)) {
-            byte[] value = database.rocks.get(view.options, key);
+            byte[] value = checked(database.rocks.get(view.options, key), key, stamp, snapshot);
             return stamp < floor ? null : value;
         } catch (RocksDBException e) {
             if (Database.is(e, Status.Code.InvalidArgument)) {
                 return null;
             }
             throw e;
+        }
+    }
+
+    /** It comes after the lookup, since a burial may have begun during that. */
+    private byte @Nullable [] checked(byte @Nullable [] found, byte[] key, long stamp, @Nullable Snapshot snapshot)
+            throws RocksDBException {
+        if (mergedKeys.isEmpty() || !mergedKeys.contains(Arrays.hashCode(key))) {
+            return found;
+        }
+        try (View view = View.until(Arrays.copyOf(key, key.length + 1), stamp, snapshot);
+                RocksIterator merged = database.rocks.newIterator(view.options)) {
+            merged.seek(key);
+            return Database.hasEntry(merged) ? merged.value() : null;
         }
     }
 
