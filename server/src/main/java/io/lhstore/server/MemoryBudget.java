@@ -27,6 +27,10 @@ public record MemoryBudget(long bytes) {
         return new MemoryBudget(Math.clamp(machine / 2 / Math.max(2, nodes), MINIMUM, 8208 * MIB));
     }
 
+    long mebibytes() {
+        return bytes / MIB;
+    }
+
     private long shared() {
         return bytes - JVM_BYTES;
     }

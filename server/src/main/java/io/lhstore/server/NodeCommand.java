@@ -8,6 +8,7 @@ import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.server.net.NetworkConfig;
 import io.lhstore.server.net.Role;
+import io.lhstore.server.output.NodeOutput;
 import io.lhstore.transport.Address;
 import io.lhstore.transport.Tls;
 import java.net.InetSocketAddress;
@@ -20,8 +21,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
@@ -40,8 +39,6 @@ import picocli.CommandLine.Option;
 public final class NodeCommand implements Callable<Integer> {
     /** Unlike a mistake in the options, this makes a service manager start the node again. */
     private static final int TRY_AGAIN = 3;
-
-    private static final int NAME_PATIENCE_SECONDS = 30;
 
     @Option(names = "--data", paramLabel = "DIR", description = "The node's own folder. Required.")
     private @Nullable Path data;
@@ -104,6 +101,10 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--end-with", hidden = true)
     private @Nullable Long owner;
 
+    /** For a {@link Rehearsal}. */
+    @Option(names = "--replay-only", hidden = true)
+    private boolean replayOnly;
+
     /** What the launcher runs, so that it needs no other module. */
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new NodeCommand()).execute(arguments));
@@ -113,12 +114,14 @@ public final class NodeCommand implements Callable<Integer> {
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // Halting cannot fail.
     public Integer call() {
+        NodeOutput.takeOver();
         NodeConfig config;
         try {
-            awaitName(Address.parse(listen));
             config = config();
         } catch (IllegalArgumentException | CannotStartYetException e) {
-            return refuse(e);
+            int code = refuse(e);
+            NodeOutput.finish();
+            return code;
         }
         if (owner != null) {
             ProcessHandle.of(owner)
@@ -126,6 +129,10 @@ public final class NodeCommand implements Callable<Integer> {
                             process -> process.onExit().thenRun(() -> ProcessEnd.now(0)), () -> ProcessEnd.now(0));
         }
         try {
+            if (replayOnly) {
+                NodeServer.replay(config);
+                ProcessEnd.now(ExitCode.OK);
+            }
             NodeServer.run(config);
         } catch (MisconfiguredException | CannotStartYetException e) {
             ProcessEnd.now(refuse(e));
@@ -136,17 +143,6 @@ public final class NodeCommand implements Callable<Integer> {
         }
         ProcessEnd.now(ExitCode.SOFTWARE);
         return ExitCode.SOFTWARE;
-    }
-
-    /** A machine may boot before its name server, or before its own name is entered there. */
-    private static void awaitName(Address address) {
-        for (int second = 0; second < NAME_PATIENCE_SECONDS && address.resolve().isUnresolved(); second++) {
-            if (second == 0) {
-                LoggerFactory.getLogger(NodeCommand.class)
-                        .warn("the name {} is unknown: trying again for {} s", address.host(), NAME_PATIENCE_SECONDS);
-            }
-            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
-        }
     }
 
     private static int refuse(RuntimeException cause) {
@@ -178,10 +174,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     private NetworkConfig network(MemoryBudget budget) {
         Address local = Address.parse(listen);
-        InetSocketAddress socket = local.resolve();
-        if (socket.isUnresolved()) {
-            throw new CannotStartYetException("cannot listen on " + local + ": unknown host", null);
-        }
+        InetSocketAddress socket = ListenAddress.lookUp(local);
         if (tlsFolder == null && !insecure && !socket.getAddress().isLoopbackAddress()) {
             throw new IllegalArgumentException("refusing to listen on " + local
                     + " without TLS: give --tls DIR (see `lhstore certs`), or --insecure on a network that you trust");
@@ -201,7 +194,8 @@ public final class NodeCommand implements Callable<Integer> {
             throw new CannotStartYetException("the certificate in " + tlsFolder + " has expired", null);
         }
         Address known = advertise == null ? local : Address.parse(advertise);
-        return new NetworkConfig(local, known, tls, maxConnections, budget.networkBytes());
+        InetSocketAddress bound = ListenAddress.reachable(local, socket, tls != null);
+        return new NetworkConfig(local, bound, known, tls, maxConnections, budget.networkBytes());
     }
 
     /** The files may not be mounted yet, or be in the middle of a renewal. */

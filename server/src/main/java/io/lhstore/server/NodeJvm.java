@@ -1,5 +1,6 @@
 package io.lhstore.server;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,19 +12,36 @@ public final class NodeJvm {
 
     /** Takes the arguments of {@code lhstore node}, and prints one variable or option a line. */
     public static void main(String[] arguments) {
-        List<String> words = List.of(String.join("=", arguments).split("="));
+        MemoryBudget budget = budget(List.of(String.join("=", arguments).split("=")));
+        String overrides = System.getenv().getOrDefault("LHSTORE_JAVA_OPTS", "");
+        environment(budget).forEach((name, value) -> System.out.println(name + "=" + value));
+        options(budget, List.of(overrides.split("\\s+"))).forEach(System.out::println);
+    }
+
+    private static MemoryBudget budget(List<String> words) {
         int memory = words.lastIndexOf("--memory") + 1;
         try {
-            MemoryBudget budget = memory > 0 && memory < words.size()
+            return memory > 0 && memory < words.size()
                     ? new MemoryBudget(new Sizes().convert(words.get(memory)))
                     : MemoryBudget.shareOfMachine(1);
-            String overrides = System.getenv().getOrDefault("LHSTORE_JAVA_OPTS", "");
-            environment(budget).forEach((name, value) -> System.out.println(name + "=" + value));
-            options(budget, List.of(overrides.split(" "))).forEach(System.out::println);
         } catch (IllegalArgumentException | TypeConversionException e) {
-            System.err.println("lhstore: " + e.getMessage());
-            System.exit(2);
+            // The node refuses it in a moment, as it does any bad option.
+            return new MemoryBudget(MemoryBudget.MINIMUM);
         }
+    }
+
+    /** A node as a child of this JVM, with one stream of output. */
+    static ProcessBuilder process(MemoryBudget budget, List<String> overrides, List<String> arguments) {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(options(budget, overrides));
+        command.addAll(overrides);
+        command.add(NodeCommand.class.getName());
+        command.addAll(arguments);
+        ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        builder.environment().putAll(environment(budget));
+        return builder;
     }
 
     /** The C library would keep a pool of freed memory for every thread, and RocksDB's memory in small pages. */
@@ -46,6 +64,10 @@ public final class NodeJvm {
                 // copying large methods into their callers again adds two fifths to that work and no speed.
                 "-XX:CICompilerCount=2",
                 "-XX:InlineSmallCode=1000",
+                // The JVM's warnings must not wait for the disk of a log file.
+                "-Xlog:async",
+                // A name keeps its last address for a week if no name server answers.
+                "-Dsun.net.inetaddr.stale.ttl=604800",
                 "-Dio.netty.leakDetection.level=disabled",
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=info",
                 "-Dorg.slf4j.simpleLogger.showDateTime=true",

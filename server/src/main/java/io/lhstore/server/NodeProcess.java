@@ -58,27 +58,20 @@ final class NodeProcess {
         recorded()
                 .filter(process -> read(proc(process).resolve("cmdline")).isEmpty())
                 .ifPresent(this::awaitExit);
-        // In a session of its own, a node outlives the terminal that started it.
-        List<String> command = new ArrayList<>(List.of("setsid"));
-        if (!launch.cpus().isEmpty()) {
-            command.addAll(List.of("taskset", "--cpu-list", launch.cpus()));
-        }
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        MemoryBudget budget = new MemoryBudget(launch.memory());
-        command.addAll(NodeJvm.options(budget, launch.jvmOptions()));
-        command.addAll(launch.jvmOptions());
-        command.addAll(List.of(NodeCommand.class.getName(), "--data", data().toString()));
-        command.addAll(List.of("--listen", launch.listen(), "--advertise", launch.advertise()));
-        command.addAll(List.of("--memory", Long.toString(launch.memory())));
-        command.addAll(List.of("--machine", folder.getFileName().toString()));
-        command.addAll(moreArguments);
-        command.addAll(launch.arguments());
-        ProcessBuilder builder = new ProcessBuilder(command)
+        List<String> arguments = new ArrayList<>(List.of("--data", data().toString()));
+        arguments.addAll(List.of("--listen", launch.listen(), "--advertise", launch.advertise()));
+        arguments.addAll(List.of("--memory", Long.toString(launch.memory())));
+        arguments.addAll(List.of("--machine", folder.getFileName().toString()));
+        arguments.addAll(moreArguments);
+        arguments.addAll(launch.arguments());
+        ProcessBuilder builder = NodeJvm.process(new MemoryBudget(launch.memory()), launch.jvmOptions(), arguments)
                 .redirectInput(Redirect.from(Path.of("/dev/null").toFile()))
-                .redirectOutput(Redirect.appendTo(log().toFile()))
-                .redirectErrorStream(true);
-        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-        builder.environment().putAll(NodeJvm.environment(budget));
+                .redirectOutput(Redirect.appendTo(log().toFile()));
+        if (!launch.cpus().isEmpty()) {
+            builder.command().addAll(0, List.of("taskset", "--cpu-list", launch.cpus()));
+        }
+        // In a session of its own, a node outlives the terminal that started it.
+        builder.command().addFirst("setsid");
         try {
             Files.createDirectories(folder);
             int earlier = read(log()).length();

@@ -69,6 +69,7 @@ final class NodeServer {
 
     /** Serves until something fails, and throws that. Damaged data is set aside, and the node boots again. */
     static void run(NodeConfig config) throws IOException {
+        boolean fits = Rehearsal.provesRoom(config);
         if (!config.memory().isSmall()) {
             HeapPages.touchOnceInUse();
             EarlyClasses.loadInBackground();
@@ -76,11 +77,9 @@ final class NodeServer {
         while (true) {
             try {
                 DataFolder folder = open(config);
-                // Netty unpacks its library for a moment too, and would go on without epoll if that failed.
-                System.getProperties()
-                        .putIfAbsent(
-                                "io.netty.native.workdir",
-                                NativeLibrary.folderForLibraries(config.data()).toString());
+                if (fits) {
+                    new MemoryMark(config.data()).write(config.memory());
+                }
                 new NodeServer(config, folder).serve();
             } catch (DamagedException damage) {
                 LOG.warn(
@@ -91,12 +90,23 @@ final class NodeServer {
         }
     }
 
+    /** Builds the node from its folder, and leaves it at that. */
+    static void replay(NodeConfig config) {
+        var _ = new NodeServer(config, open(config)).newNode(config.settings());
+    }
+
     private static DataFolder open(NodeConfig config) {
         try {
-            return DataFolder.open(
+            DataFolder folder = DataFolder.open(
                     config.data(),
                     config.memory().storageBytes(),
                     config.settings().get(Setting.DISK_RESERVE_BYTES));
+            // Netty unpacks its library for a moment too, and would go on without epoll if that failed.
+            System.getProperties()
+                    .putIfAbsent(
+                            "io.netty.native.workdir",
+                            NativeLibrary.folderForLibraries(config.data()).toString());
+            return folder;
         } catch (IOException e) {
             String message = e instanceof UnusableFolderException
                     ? String.valueOf(e.getMessage())
@@ -127,12 +137,9 @@ final class NodeServer {
         }
     }
 
-    /** The port opens only after the replay, so that clients turn to other nodes meanwhile. */
-    @SuppressWarnings("FutureReturnValueIgnored") // Ticks run until the loop ends, and their failures stop the node.
-    private Monitor boot() {
-        Settings settings = folder.wasEmpty() ? config.settings().with(Setting.TRUST_DISK, 0) : config.settings();
+    private Node newNode(Settings settings) {
         SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
-        Node node = new Node(
+        return new Node(
                 config.self(),
                 config.seeds(),
                 settings,
@@ -143,6 +150,13 @@ final class NodeServer {
                         folder.rows(),
                         new SpillFiles(config.data().resolve("spill")),
                         random));
+    }
+
+    /** The port opens only after the replay, so that clients turn to other nodes meanwhile. */
+    @SuppressWarnings("FutureReturnValueIgnored") // Ticks run until the loop ends, and their failures stop the node.
+    private Monitor boot() {
+        Settings settings = folder.wasEmpty() ? config.settings().with(Setting.TRUST_DISK, 0) : config.settings();
+        Node node = newNode(settings);
         loop.endTurnsWith(
                 () -> {
                     node.flush();
@@ -188,7 +202,7 @@ final class NodeServer {
                 metrics,
                 () -> read(node, surroundings),
                 () -> client().timeout(Monitor.PATIENCE).connect(),
-                config.network().listen().resolve());
+                config.network().socket());
         ChannelFuture bound = network.listen((frame, connection) -> node.receive(connection, frame), monitor::serve);
         bound.addListener(result -> loop.guard(() -> {
             if (!result.isSuccess()) {
@@ -203,7 +217,7 @@ final class NodeServer {
                     LISTENING,
                     config.network().listen(),
                     config.tlsFolder() == null ? "without" : "with",
-                    config.memory().bytes() >> 20,
+                    config.memory().mebibytes(),
                     config.data());
             ServiceManager.sayReady(loop);
         }));

@@ -2,6 +2,7 @@ package io.lhstore.server;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import io.lhstore.server.output.NodeOutput;
 import io.lhstore.storage.os.Libc;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.invoke.MethodHandle;
@@ -16,6 +17,7 @@ final class ProcessEnd {
     private ProcessEnd() {}
 
     static void now(int code) {
+        NodeOutput.finish();
         try {
             EXIT.invokeExact(code);
         } catch (Throwable e) {

@@ -7,6 +7,7 @@ import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.server.monitor.LiveProcess;
+import io.lhstore.server.output.NodeOutput;
 import io.lhstore.transport.Tls;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -86,6 +87,7 @@ record ProcessSurroundings(
 
     Map<String, Long> metrics() {
         Map<String, Long> metrics = new TreeMap<>();
+        metrics.put("output_lines_dropped_total", NodeOutput.droppedLines());
         if (tls != null) {
             metrics.put(
                     "certificate_expiry_seconds",

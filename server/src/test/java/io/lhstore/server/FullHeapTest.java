@@ -1,6 +1,7 @@
 package io.lhstore.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -72,6 +73,30 @@ class FullHeapTest {
         cluster.kill(1);
         cluster.start(1);
         patiently().until(() -> locks(1) == held);
+    }
+
+    @Test
+    void aNodeWhoseLocksDoNotFitInLessMemorySaysWhatItNeeds() throws IOException {
+        cluster = LocalCluster.at(folder);
+        cluster.up(withMemory(4096).nodes(1).replicas(1).set(Map.of("lock-expiry-millis", "600000")));
+        cluster.kill(1);
+        cluster.up(withMemory(512));
+        assertThat(cluster.data(1).resolve("memory")).hasContent("512");
+        cluster.kill(1);
+        cluster.up(withMemory(4096));
+        for (String prefix : List.of("a", "b", "c")) {
+            assertThat(lock(i -> key(prefix + i, ""), 560)).isTrue();
+        }
+        cluster.kill(1);
+
+        assertThatThrownBy(() -> cluster.up(withMemory(512))).hasMessageContaining("start it with --memory 4096MiB");
+
+        cluster.up(withMemory(2048));
+        patiently().until(() -> locks(1) == 3L * Limits.TRANSACTION_KEYS);
+    }
+
+    private static LocalCluster.Options withMemory(long mebibytes) {
+        return LocalCluster.Options.forTests().memory(mebibytes << 20);
     }
 
     @Test

@@ -86,7 +86,7 @@ public final class NettyNetwork implements Network {
                         accept(channel, http);
                     }
                 })
-                .bind(config.listen().resolve());
+                .bind(config.socket());
         port = bound.channel();
         return bound;
     }

@@ -2,8 +2,19 @@ package io.lhstore.server.net;
 
 import io.lhstore.transport.Address;
 import io.lhstore.transport.Tls;
+import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 
-/** {@code bufferBytes} is for all connections: half for unfinished frames, half for frames waiting to be sent */
+/**
+ * Where and how a node listens.
+ *
+ * @param socket what {@code listen} was looked up as
+ * @param bufferBytes for all connections: half for unfinished frames, half for frames waiting to be sent
+ */
 public record NetworkConfig(
-        Address listen, Address advertise, @Nullable Tls tls, int maxConnections, long bufferBytes) {}
+        Address listen,
+        InetSocketAddress socket,
+        Address advertise,
+        @Nullable Tls tls,
+        int maxConnections,
+        long bufferBytes) {}

@@ -33,7 +33,9 @@ final class Endpoint implements AutoCloseable {
     Endpoint(Address address, Tls tls, int maxConnections) {
         this.address = address;
         network = new NettyNetwork(
-                loop, new NetworkConfig(address, address, tls, maxConnections, BUFFER_BYTES), (operation, nanos) -> {});
+                loop,
+                new NetworkConfig(address, address.resolve(), address, tls, maxConnections, BUFFER_BYTES),
+                (operation, nanos) -> {});
         loop.submit(() -> {
                     loop.endTurnsWith(network::flush, nanos -> {});
                     return network.listen(this::receive, http -> http.close());

@@ -1,0 +1,67 @@
+package io.lhstore.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lhstore.core.node.MisconfiguredException;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.wire.Member;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds out whether a folder fits in less memory than it was written with. Locks and log entries must all be on the heap,
+ * and a JVM that runs out of it can only end. So a second process replays the folder first, and then ends as in a crash.
+ */
+final class Rehearsal {
+    /** The rest is what a node needs to serve, and so to end those locks. */
+    private static final int HEAP_PERCENT = 75;
+
+    private Rehearsal() {}
+
+    /**
+     * @return false if something else kept the folder from being replayed, which the node will meet for itself
+     * @throws MisconfiguredException if it does not fit
+     */
+    static boolean provesRoom(NodeConfig config) throws IOException {
+        long before = new MemoryMark(config.data()).read();
+        long now = config.memory().mebibytes();
+        if (before <= now) {
+            return true;
+        }
+        LoggerFactory.getLogger(Rehearsal.class)
+                .info("the node had {} MiB of memory: checking that its data fits in {} MiB", before, now);
+        String heap = "-Xmx" + Runtime.getRuntime().maxMemory() / 100 * HEAP_PERCENT;
+        Process replay = NodeJvm.process(config.memory(), List.of(heap), arguments(config))
+                .start();
+        String output = new String(replay.getInputStream().readAllBytes(), UTF_8);
+        if (output.contains(OutOfMemoryError.class.getName())) {
+            throw new MisconfiguredException(("%d MiB of memory can't hold the recent transactions in %s: start it with"
+                            + " --memory %dMiB, and lower that after two minutes without large transactions")
+                    .formatted(now, config.data(), before));
+        }
+        return replay.onExit().join().exitValue() == 0;
+    }
+
+    private static List<String> arguments(NodeConfig config) {
+        Member self = config.self();
+        List<String> arguments = new ArrayList<>(List.of(
+                "--replay-only",
+                "--end-with=" + ProcessHandle.current().pid(),
+                "--data=" + config.data(),
+                "--memory=" + config.memory().bytes(),
+                "--advertise=" + self.getAddress(),
+                "--machine=" + self.getMachine(),
+                "--zone=" + self.getZone(),
+                "--role=" + self.getRole()));
+        for (Setting setting : Setting.values()) {
+            long value = config.settings().get(setting);
+            // Any other was derived from the memory or the disk, and will be again.
+            if (value >= setting.least() && value <= setting.most()) {
+                arguments.add("--set=" + setting.name() + "=" + value);
+            }
+        }
+        return arguments;
+    }
+}
