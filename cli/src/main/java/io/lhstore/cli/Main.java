@@ -102,6 +102,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
+        Thread.currentThread().setUncaughtExceptionHandler((_, failure) -> abort(failure));
         // The JVM turns every undecodable byte into this one character, which would make different keys the same.
         if (Arrays.stream(args).anyMatch(argument -> argument.contains("\uFFFD")) && !areAsGiven(args)) {
             String advice = "an argument is not UTF-8: give such bytes to txn as \"\\xNN\", or to put --file";
@@ -110,6 +111,16 @@ public final class Main {
         // Netty wants one only to name channels, and warns on standard error if the machine has no network card.
         System.setProperty("io.netty.machineId", "00:00:00:00:00:00");
         System.exit(commandLine(args.length == 0 ? "" : args[0]).execute(args));
+    }
+
+    /** After an error such as a full heap the JVM would exit with 1, which means "not found". */
+    private static void abort(Throwable failure) {
+        int code = Exit.OTHER_FAILURE;
+        try {
+            new Exit(code, failure.toString()).report();
+        } finally {
+            System.exit(code);
+        }
     }
 
     /** Whether they encode to the very bytes that this process was started with. */
