@@ -36,7 +36,7 @@ class NamesTest {
             node.builder.command().add("--tls=" + folder.resolve("certs/node"));
             startAndAwaitListening(node);
 
-            new Socket("127.0.0.1", node.port()).close();
+            new Socket(InetAddress.getLoopbackAddress(), node.port()).close();
             assertThat(log()).content().contains("db1.test is the loopback address 127.0.1.1", "all addresses");
         }
     }
@@ -48,7 +48,8 @@ class NamesTest {
             node.builder.command().add("--insecure");
             startAndAwaitListening(node);
 
-            assertThatThrownBy(() -> new Socket("127.0.0.1", node.port())).isInstanceOf(ConnectException.class);
+            assertThatThrownBy(() -> new Socket(InetAddress.getLoopbackAddress(), node.port()))
+                    .isInstanceOf(ConnectException.class);
             assertThat(log()).content().contains("no other machine can reach the node");
         }
     }
