@@ -98,6 +98,7 @@ the [manual](../README.md#manual) describes the product.
 - [A node takes a thin client's steps](coordinator.md)
 - [The Python client](python-client.md)
 - [The launcher and the commands](command-line.md)
+- [What surrounds a node: its log's reader, its memory and its launcher](surroundings.md)
 - [What an operator meets](operator-surprises.md)
 - [Modules, and a rule against cycles](layout.md)
 
