@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.Orders;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -50,7 +49,7 @@ class OrderFaultsTest extends Script {
     }
 
     /** {@code Holds.release} answers by the table that its order was stamped with. */
-    @KnownIssue("the releases that ended the hold")
+    @Test
     void ofTwoReleasesAtOnceOnlyOneEndsTheHold() {
         give(hold("h", timestamp(), DAY));
         List<CompletableFuture<Orders.Answer>> releases = IntStream.range(0, 2)
@@ -66,6 +65,21 @@ class OrderFaultsTest extends Script {
                         .count())
                 .as("the releases that ended the hold")
                 .isEqualTo(1);
+    }
+
+    @Test
+    void soItIsWithACrowdOfThem() {
+        give(hold("h", timestamp(), DAY));
+        List<CompletableFuture<Orders.Answer>> releases = IntStream.range(0, 1000)
+                .mapToObj(_ -> on(
+                        someone,
+                        () -> new Orders(someone.engine, 3000)
+                                .give(hold("h", 0, 0).build(), ids)))
+                .toList();
+
+        assertThat(releases.stream().map(this::await))
+                .filteredOn(answer -> answer.before().getHoldsCount() > 0)
+                .hasSize(1);
     }
 
     @Test

@@ -73,6 +73,7 @@ final class Receipts {
         if (!since.isEmpty()) {
             // The same order has been carried out while this one was under way, which does for both.
             return since.stream().allMatch(receipt -> receipt.getContent() == content)
+                            && (!isRelease(order) || lastContent(subject, stamp.getSeen()) == content)
                     ? answer(since.getLast().getObjection())
                     : Response.newBuilder().setCode(Code.CONFLICT);
         } else if (stamp.hasUntil()
@@ -90,6 +91,21 @@ final class Receipts {
                     .setObjection(answer.getDetail()));
         }
         return answer;
+    }
+
+    /**
+     * Its sender says that it has ended the hold if the table that it saw has that. So it shares another release's answer
+     * only if that table followed a release already.
+     */
+    private static boolean isRelease(AdminRequest order) {
+        return order.hasHold() && order.getHold().getMillis() == 0;
+    }
+
+    /** Of the last order about that thing up to that version, or 0. */
+    private long lastContent(long subject, long version) {
+        return all().filter(receipt -> receipt.getSubject() == subject && receipt.getVersion() <= version)
+                .mapToLong(Receipt::getContent)
+                .reduce(0, (_, later) -> later);
     }
 
     /** No order that was given before this one, about the same thing, takes effect any more. */
