@@ -9,12 +9,15 @@ import io.lhstore.client.Entry;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.UnavailableException;
+import io.lhstore.client.admin.Copying;
 import io.lhstore.client.admin.Restores;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
 import io.lhstore.protocol.wire.Errand;
+import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.JobProgress;
 import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.ObserverDefinition;
@@ -59,6 +62,7 @@ final class RestoreErrand {
                 .toList();
         if (!Restorations.isWhole(plan)) {
             requireOwn();
+            requireDates(ranges);
         }
         if (!gaps.isEmpty() && !errand.getSkipUnavailable()) {
             throw new IllegalArgumentException("the backup is partial, and lacks some of the keys that are asked for:"
@@ -115,6 +119,20 @@ final class RestoreErrand {
         } else if (contents.cluster() != own) {
             throw new IllegalArgumentException("%s is a backup of another cluster (%016x, and this one is %016x)"
                     .formatted(errand.getUrl(), contents.cluster(), own));
+        }
+    }
+
+    /** A check needs no quorum, so it knows only the jobs that are still in the table. A refill that runs is only joined. */
+    private void requireDates(List<Range> ranges) throws IOException {
+        if (plan.getOwn() && !errand.getRestore().getAllowDeletedKeys()) {
+            Copying copying = store.admin().copying();
+            Layout table = copying.newestLayout();
+            List<ClusterJob> jobs = errand.getRestore().getOnlyCheck()
+                    ? table.jobs()
+                    : restores.order(JobOrder.newBuilder().setDuring(contents.timestamp()));
+            if (jobs.stream().noneMatch(job -> isRunning(job) && Restorations.isSame(job.getRestore(), plan))) {
+                UndatedKeys.refuse(chain, ranges, jobs, table.featureLevel(), tally);
+            }
         }
     }
 

@@ -74,17 +74,11 @@ final class RestoreWork implements Carrier.Work {
     }
 
     private static Errand.Read.Builder loading(Chain chain, Contents.Part part, List<Range> ranges, Strays strays) {
-        Range own = part.range();
-        List<Range> wanted = ranges.stream()
-                .filter(own::overlaps)
-                .map(range -> new Range(
-                        own.contains(range.first()) ? range.first() : own.first(),
-                        own.contains(range.last()) ? range.last() : own.last()))
-                .toList();
+        List<Range> wanted = Chain.within(part, ranges);
         Errand.Read.Builder read = Errand.Read.newBuilder().addAllLinks(chain.filesFor(part, wanted));
         wanted.forEach(range ->
                 read.addLoad(KeyGap.newBuilder().setFirst(range.first()).setLast(range.last())));
-        strays.assign(read, own);
+        strays.assign(read, part.range());
         return read;
     }
 

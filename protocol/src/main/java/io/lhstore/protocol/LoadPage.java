@@ -11,9 +11,11 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.BiPredicate;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongBiFunction;
 
 /**
  * Goes through a page of a restore: each key and then its value, both after their length as a varint. The page stays
@@ -78,23 +80,28 @@ public final class LoadPage {
     }
 
     /**
-     * The page without the entries whose key and commit pass the test. A commit that the list lacks is 0.
+     * Divides the page by the commit that each entry is to get, given its key and its old commit. One that the list lacks
+     * is 0.
      *
-     * @param leftOut hears the index of each such entry
+     * @param leftOut hears the index of each entry that gets 0, and so is in no part
      */
-    public static ByteString without(
-            ByteString page, List<Long> commits, BiPredicate<ByteString, Long> test, IntConsumer leftOut) {
-        List<ByteString> kept = new ArrayList<>();
+    public static Map<Long, ByteString> divide(
+            ByteString page, List<Long> commits, ToLongBiFunction<ByteString, Long> newCommit, IntConsumer leftOut) {
+        Map<Long, List<ByteString>> pieces = new TreeMap<>();
         LoadPage entry = new LoadPage(page);
-        Iterator<Long> commit = commits.iterator();
+        Iterator<Long> old = commits.iterator();
         for (int from = 0, index = 0; entry.next(); from = entry.in.getTotalBytesRead(), index++) {
-            if (test.test(entry.key, commit.hasNext() ? commit.next() : 0)) {
+            long commit = newCommit.applyAsLong(entry.key, old.hasNext() ? old.next() : 0);
+            if (commit == 0) {
                 leftOut.accept(index);
             } else {
-                kept.add(page.substring(from, entry.in.getTotalBytesRead()));
+                pieces.computeIfAbsent(commit, first -> new ArrayList<>())
+                        .add(page.substring(from, entry.in.getTotalBytesRead()));
             }
         }
-        return ByteString.copyFrom(kept);
+        Map<Long, ByteString> parts = new TreeMap<>();
+        pieces.forEach((commit, entries) -> parts.put(commit, ByteString.copyFrom(entries)));
+        return parts;
     }
 
     /**

@@ -36,7 +36,9 @@ public final class ScanFilters {
     }
 
     public static boolean accepts(ScanFilter filter, ByteString key) {
-        if (filter.getRowPrefix().isEmpty() && filter.getColumnPrefix().isEmpty()) {
+        if (filter.getNoKeys()) {
+            return false;
+        } else if (filter.getRowPrefix().isEmpty() && filter.getColumnPrefix().isEmpty()) {
             return !isBeyond(filter, key);
         }
         int columnAt = Keys.HEADER_BYTES + Keys.rowLength(key);

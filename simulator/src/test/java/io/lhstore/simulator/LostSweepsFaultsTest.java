@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.lhstore.client.admin.Recovery;
 import io.lhstore.core.io.RowChange;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.LoadPage;
@@ -51,6 +50,9 @@ class LostSweepsFaultsTest extends SweepScript {
 
     private static final long RECORDING = 1500 * World.MILLI;
     private static final long COMMAND = 7;
+
+    /** Of the keys, when the survivor begins to miss writes. */
+    private int ageSeconds = 2;
 
     @Test
     void aSurvivorNeverShowsTheKeysOfADeletionThatItMissed() {
@@ -166,7 +168,7 @@ class LostSweepsFaultsTest extends SweepScript {
         assertThat(values(KEYS)).as("the deleted keys").containsOnly(ABSENT);
     }
 
-    @KnownIssue("the deleted keys")
+    @Test
     void soDoesOneWhoseEndCouldReachNoOtherNode() {
         loseBucketAfter(
                         () -> {
@@ -182,6 +184,50 @@ class LostSweepsFaultsTest extends SweepScript {
 
         seconds(10);
         assertThat(values(KEYS)).as("the deleted keys").containsOnly(ABSENT);
+    }
+
+    @Test
+    void aDeletionIsNotDoneWhileOnlyTheControlGroupKnowsItsEnd() {
+        controlNodes = 3;
+        start(5, 1);
+        store("old", KEYS);
+        Hold<PeerMessage> ends = hold(
+                PeerMessage.class,
+                message -> message.getDirective().getTable().getJobsList().stream()
+                        .anyMatch(job -> job.getSweep().getEnded() != 0));
+        ClusterJob deletion = submit(task(Action.DELETE));
+        until("it is whole", ends::hasCaught);
+        seconds(20);
+        assertThat(reach(deletion, _ -> true).getState()).isEqualTo(State.RUNNING);
+
+        List<Host> down = cluster.hosts().stream().skip(controlNodes).toList();
+        down.forEach(Host::crash);
+        ends.stopCatching();
+        seconds(30);
+        assertThat(reach(deletion, _ -> true).getState())
+                .as("with all others down")
+                .isEqualTo(State.RUNNING);
+
+        down.stream().skip(1).forEach(Host::start);
+        assertThat(end(deletion).getProgress().getKeys()).isEqualTo(KEYS.size());
+        down.getFirst().start();
+    }
+
+    @Test
+    void oneThatTheNodesKnowToBeWholeIsNotStoppedByARecoveryOfTheControlGroup() {
+        loseBucketAfter(
+                        () -> {
+                            Hold<PeerMessage> ends = hold(
+                                    PeerMessage.class,
+                                    message -> message.getDirective().getTable().getJobsList().stream()
+                                            .anyMatch(job -> job.getState() == State.DONE));
+                            end(submit(task(Action.DELETE)));
+                            ends.stopCatching();
+                        },
+                        true)
+                .release();
+
+        order(JobOrder.newBuilder()).forEach(this::end);
     }
 
     @Test
@@ -571,7 +617,7 @@ class LostSweepsFaultsTest extends SweepScript {
         assertThat(values(TAKEN)).containsOnly("old");
     }
 
-    @KnownIssue("the deleted keys")
+    @Test
     void aDeletionThatLastsFromTheBackupUntilTheRefillTakesItsKeys() {
         Backup backup = backUpDuringDeletion();
         loseWithoutSurvivor();
@@ -582,6 +628,63 @@ class LostSweepsFaultsTest extends SweepScript {
 
         assertSparedKeysLive();
         assertThat(values(TAKEN)).as("the deleted keys").containsOnly(ABSENT);
+    }
+
+    @Test
+    void itCountsThoseKeysAndLeavesThemIfItIsStoppedFirst() {
+        Backup backup = backUpDuringDeletion();
+        store("new", List.of("site-later/"));
+        SweepTask.Builder wider = task(Action.DELETE).setRowPrefix(ByteString.copyFromUtf8("sit"));
+        ClusterJob later = submit(wider);
+        reach(later, now -> now.getSweep().getStage() == SweepPlan.Stage.SWEEPING);
+        long timestamp = timestamp();
+        List<Response.Entry> entries = scan(timestamp);
+        loseWithoutSurvivor();
+
+        refill(timestamp, entries);
+        stop(reach(later, _ -> true));
+        assertThat(values(TAKEN)).containsOnly("old");
+        backup.starts.release();
+
+        assertThat(end(backup.deletion).getProgress().getKeys()).isEqualTo(TAKEN.size());
+        assertSparedKeysLive();
+        assertThat(values(List.of("site-later/"))).containsOnly("new");
+        assertThat(values(TAKEN)).containsOnly(ABSENT);
+    }
+
+    @Test
+    void keysThatHadExpiredExpireAgainAfterARefill() {
+        controlNodes = 3;
+        start(3, 1);
+        store("old", KEYS);
+        store("old", List.of("other/"));
+        seconds(100);
+        store("new", SPARED);
+        long backup = timestamp();
+        List<Response.Entry> entries = scan(backup);
+        ClusterJob rule = submit(task(Action.EXPIRE).setName("old").setAfterMillis(90_000));
+        reach(rule, now -> now.getSweep().getStage() == SweepPlan.Stage.RESTING);
+        assertThat(values(TAKEN)).containsOnly(ABSENT);
+        loseWithoutSurvivor();
+
+        refill(backup, entries);
+        seconds(5);
+
+        assertSparedKeysLive();
+        assertThat(values(TAKEN)).containsOnly(ABSENT);
+    }
+
+    @Test
+    void soTheyDoAtOnceInASurvivorThatMissedThat() {
+        ageSeconds = 601;
+        loseBucketAfter(() -> {
+                    ClusterJob rule = submit(task(Action.EXPIRE).setName("old").setAfterMillis(600_000));
+                    reach(rule, now -> now.getSweep().getStage() == SweepPlan.Stage.RESTING);
+                })
+                .release();
+
+        seconds(5);
+        assertThat(values(KEYS)).containsOnly(ABSENT);
     }
 
     private record Backup(long timestamp, List<Response.Entry> entries, ClusterJob deletion, Hold<Request> starts) {}
@@ -764,7 +867,7 @@ class LostSweepsFaultsTest extends SweepScript {
         }
         List<Integer> ids = doomed.stream().map(this::id).toList();
         Host survivor = followers(0).getFirst();
-        seconds(2);
+        seconds(ageSeconds);
         survivor.crash();
         missed.run();
         doomed.forEach(Host::destroy);

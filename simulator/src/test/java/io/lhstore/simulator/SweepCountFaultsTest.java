@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -12,6 +11,7 @@ import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask.Action;
 import io.lhstore.simulator.world.Host;
 import java.util.HashMap;
@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.NullMarked;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -75,7 +76,7 @@ class SweepCountFaultsTest extends SweepScript {
                 .isZero();
     }
 
-    @KnownIssue("the count")
+    @Test
     void oneThatIsStoppedAfterACrashCountsAllThatItDid() {
         controlNodes = 3;
         start(3, 1);
@@ -103,5 +104,25 @@ class SweepCountFaultsTest extends SweepScript {
         long gone = values(KEYS).stream().filter(ABSENT::equals).count();
 
         assertThat(stopped.getProgress().getKeys()).as("the count").isEqualTo(gone);
+        assertThat(stopped.getSweep().getUndercounted()).isFalse();
+        assertThat(stopped.getSweep().getPosition()).as("how far it came").isZero();
+    }
+
+    @Test
+    void oneThatIsStoppedBesideABucketWithoutAQuorumSaysThatItMayHaveDoneMore() {
+        controlNodes = 3;
+        start(3, 1);
+        store("old", KEYS.subList(0, 10));
+        holdStarts();
+        ClusterJob job = submit(task(Action.DELETE));
+        reach(job, now -> now.getSweep().getStage() == SweepPlan.Stage.SWEEPING);
+        List<Host> down = followers(0);
+        down.forEach(Host::crash);
+
+        order(JobOrder.newBuilder().setRound(job.getRound()).setAbandon(true));
+
+        ClusterJob stopped = reach(job, now -> now.getState() == ClusterJob.State.ABANDONED);
+        assertThat(stopped.getSweep().getUndercounted()).isTrue();
+        down.forEach(Host::start);
     }
 }

@@ -95,6 +95,17 @@ public record Chain(List<Link> links) {
         return Collections.max(links, Comparator.comparingLong(link -> link.contents.keys()));
     }
 
+    /** What that part has of those ranges. */
+    public static List<Range> within(Contents.Part part, List<Range> ranges) {
+        Range own = part.range();
+        return ranges.stream()
+                .filter(own::overlaps)
+                .map(range -> new Range(
+                        own.contains(range.first()) ? range.first() : own.first(),
+                        own.contains(range.last()) ? range.last() : own.last()))
+                .toList();
+    }
+
     /** The files of each link that have keys for those ranges, which lie within that part of the {@link #largest}. */
     public List<Errand.Read.Link> filesFor(Contents.Part part, List<Range> ranges) {
         Link largest = largest();

@@ -51,7 +51,7 @@ public final class SweepCommands {
                 sweep.id(),
                 sweep.state().name().toLowerCase(Locale.ROOT),
                 sweep.percent() + "%",
-                sweep.keys(),
+                sweep.keys() + (sweep.undercounted() ? "+" : ""),
                 sweep.task()));
         table.print();
         StatusCommand.printSentences(sweeps.stream()

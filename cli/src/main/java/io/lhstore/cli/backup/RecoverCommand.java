@@ -4,6 +4,7 @@ import io.lhstore.bench.ClusterOptions;
 import io.lhstore.cli.shared.Exit;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.Store;
+import io.lhstore.client.admin.Backups;
 import io.lhstore.client.admin.Recovery;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
@@ -54,6 +55,12 @@ public final class RecoverCommand implements Callable<Integer> {
     boolean skipUnavailable;
 
     @Option(
+            names = "--allow-deleted-keys",
+            description =
+                    "Use the backup even if it can't say which of its keys a `delete` has taken, which come back.")
+    boolean allowDeletedKeys;
+
+    @Option(
             names = "--open-empty",
             description = "Open the buckets that have no survivor without their data. They can't be filled after that.")
     boolean openEmpty;
@@ -66,9 +73,9 @@ public final class RecoverCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        if (backup != null ? !acceptLoss || openEmpty : skipUnavailable) {
-            throw new BadInputException(
-                    "--skip-unavailable needs --backup, which needs --accept-loss and excludes --open-empty");
+        if (backup != null ? !acceptLoss || openEmpty : skipUnavailable || allowDeletedKeys) {
+            throw new BadInputException((allowDeletedKeys ? "--allow-deleted-keys" : "--skip-unavailable")
+                    + " needs --backup, which needs --accept-loss and excludes --open-empty");
         }
         if (openEmpty && !acceptLoss && !lost.isEmpty()) {
             throw new BadInputException("--open-empty with --lost needs --accept-loss");
@@ -127,7 +134,11 @@ public final class RecoverCommand implements Callable<Integer> {
         } else if (acceptLoss || !plan.isDone()) {
             carryOut(store, recovery, plan);
         }
-        return explain(Refill.run(store, backup, openEmpty, skipUnavailable));
+        return explain(Refill.run(store, backup, openEmpty, this::withOptions));
+    }
+
+    private Backups withOptions(Backups backups) {
+        return backups.skippingUnavailable(skipUnavailable).allowingDeletedKeys(allowDeletedKeys);
     }
 
     private void carryOut(Store store, Recovery recovery, Recovery.Plan plan) {
@@ -136,7 +147,7 @@ public final class RecoverCommand implements Callable<Integer> {
                 .map(loss -> Range.of(loss.group(), loss.level()))
                 .toList();
         if (backup != null && !plan.hasBegun() && !bare.isEmpty()) {
-            Refill.check(store, backup, skipUnavailable, bare);
+            Refill.check(store, backup, this::withOptions, bare);
         }
         RecoveryReports.print(plan.losses());
         recovery.begin(plan);

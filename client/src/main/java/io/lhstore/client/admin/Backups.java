@@ -57,6 +57,7 @@ public final class Backups {
 
     private final Director director;
     private final Errand options;
+    private final boolean allowsDeletedKeys;
     private final Consumer<Progress> listener;
 
     /** Applications get theirs from {@link Admin#backups}. */
@@ -66,10 +67,12 @@ public final class Backups {
                 Errand.newBuilder()
                         .setBackup(Errand.Backup.newBuilder().setChainMillis(DEFAULT_CHAIN_TIME.toMillis()))
                         .build(),
+                false,
                 progress -> {});
     }
 
-    private Backups(Director director, Errand options, Consumer<Progress> listener) {
+    private Backups(Director director, Errand options, boolean allowsDeletedKeys, Consumer<Progress> listener) {
+        this.allowsDeletedKeys = allowsDeletedKeys;
         this.director = director;
         this.options = options;
         this.listener = listener;
@@ -77,13 +80,18 @@ public final class Backups {
 
     /** Finishes the backup that was interrupted, in place of refusing what it left behind. */
     public Backups resuming(boolean resume) {
-        return new Backups(director, options.toBuilder().setResume(resume).build(), listener);
+        return new Backups(director, options.toBuilder().setResume(resume).build(), allowsDeletedKeys, listener);
     }
 
     /** Lets a backup go on without the buckets that have no quorum, and a restore take such a backup. */
     public Backups skippingUnavailable(boolean skip) {
         return new Backups(
-                director, options.toBuilder().setSkipUnavailable(skip).build(), listener);
+                director, options.toBuilder().setSkipUnavailable(skip).build(), allowsDeletedKeys, listener);
+    }
+
+    /** Lets a refill take a backup that can't say which of its keys a deletion has taken since. Those come back. */
+    public Backups allowingDeletedKeys(boolean allow) {
+        return new Backups(director, options, allow, listener);
     }
 
     /**
@@ -106,12 +114,12 @@ public final class Backups {
     }
 
     private Backups with(Errand.Backup.Builder backup) {
-        return new Backups(director, options.toBuilder().setBackup(backup).build(), listener);
+        return new Backups(director, options.toBuilder().setBackup(backup).build(), allowsDeletedKeys, listener);
     }
 
     /** The listener is called several times a second, on the caller's thread. To stop the work, it may throw. */
     public Backups reporting(Consumer<Progress> listener) {
-        return new Backups(director, options, listener);
+        return new Backups(director, options, allowsDeletedKeys, listener);
     }
 
     /** Copies the newest snapshot to a place that is empty. */
@@ -154,7 +162,7 @@ public final class Backups {
         return refill(url, ranges, Errand.Restore.newBuilder());
     }
 
-    /** Throws if {@link #refill} would refuse the backup. It changes nothing, and needs no quorum. */
+    /** Throws if {@link #refill} would refuse the backup. It changes nothing, and needs no quorum, so it knows only the last few deletions. */
     public Progress checkRefill(String url, List<Range> ranges) {
         return refill(url, ranges, Errand.Restore.newBuilder().setOnlyCheck(true));
     }
@@ -165,7 +173,7 @@ public final class Backups {
         }
         ranges.forEach(range ->
                 restore.addRanges(KeyGap.newBuilder().setFirst(range.first()).setLast(range.last())));
-        return run(url, options.toBuilder().setRestore(restore));
+        return run(url, options.toBuilder().setRestore(restore.setAllowDeletedKeys(allowsDeletedKeys)));
     }
 
     private Progress run(String url, Errand.Builder errand) {

@@ -164,6 +164,7 @@ public final class Restores {
     /** The same, unless a restore has ended from the id on that {@link #dated} has set. */
     public ClusterJob submit(ClusterJob wanted, long firstJob) {
         List<ClusterJob> all = order(JobOrder.newBuilder());
+        Runnable overtaken = jobs.patience();
         while (true) {
             ClusterJob running = Restorations.running(all);
             ClusterJob last = Restorations.newest(all);
@@ -187,6 +188,7 @@ public final class Restores {
             if (made != null && made.getId() > newest && made.getCommand() == wanted.getCommand()) {
                 return made;
             }
+            overtaken.run();
         }
     }
 

@@ -16,10 +16,23 @@ import java.util.concurrent.TimeUnit;
  * @param task what it does, in the words of its command
  * @param timestamp when it began, or a rule's last pass did; 0 until then. It touches no key that was written since.
  * @param percent of the hash space that is done
- * @param keys that it has acted on, or in a dry run would. What a node did just before it crashed may be left out.
+ * @param keys that it has acted on, or in a dry run would. Until its end, this lags.
  * @param failure why it has failed, or empty
+ * @param undercounted it was stopped or has failed, and may have acted on more keys, as in a bucket without a quorum
  */
-public record Sweep(long id, String task, State state, long timestamp, int percent, long keys, String failure) {
+public record Sweep(
+        long id,
+        String task,
+        State state,
+        long timestamp,
+        int percent,
+        long keys,
+        String failure,
+        boolean undercounted) {
+    public Sweep(long id, String task, State state, long timestamp, int percent, long keys, String failure) {
+        this(id, task, state, timestamp, percent, keys, failure, false);
+    }
+
     /** Where a sweep is in its life. */
     public enum State {
         RUNNING,
@@ -153,6 +166,7 @@ public record Sweep(long id, String task, State state, long timestamp, int perce
                 plan.getTimestamp(),
                 plan.getPosition() == -1 ? 100 : (int) (((plan.getPosition() >>> 32) * 100) >>> 32),
                 job.getProgress().getKeys(),
-                job.getFailure());
+                job.getFailure(),
+                plan.getUndercounted());
     }
 }

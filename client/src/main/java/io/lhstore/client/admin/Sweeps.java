@@ -1,6 +1,7 @@
 package io.lhstore.client.admin;
 
 import io.lhstore.client.RefusedException;
+import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.admin.survey.Jobs;
 import io.lhstore.client.engine.Orders;
@@ -57,6 +58,7 @@ public final class Sweeps {
      * Has the cluster record the sweep, or joins the same one if that runs.
      *
      * @throws RefusedException if a rewind's history is gone, or there is no such observer
+     * @throws UnavailableException if other clients' jobs overtake it for the store's whole timeout
      */
     public Sweep start(Sweep.Task task) {
         String problem = SweepPlans.problem(task.wire);
@@ -72,6 +74,7 @@ public final class Sweeps {
                         .setSweep(SweepPlan.newBuilder().setTask(wanted)));
         boolean replaces = SweepPlans.isRule(wanted) && layout.featureLevel() >= REPLACING_LEVEL;
         List<ClusterJob> all = jobs.order(JobOrder.newBuilder());
+        Runnable overtaken = jobs.patience();
         while (true) {
             List<ClusterJob> rivals = running(all, other -> SweepPlans.areRivals(other, wanted));
             if (replaces || rivals.isEmpty()) {
@@ -87,7 +90,9 @@ public final class Sweeps {
                 // The rules that it has replaced may delete until their leases end.
                 rivals.stream().filter(job -> job.getId() < found.get().getId()).forEach(this::stop);
                 return Sweep.of(found.get());
-            } else if (!replaces && !rivals.isEmpty()) {
+            }
+            overtaken.run();
+            if (!replaces && !rivals.isEmpty()) {
                 rivals.forEach(this::stop);
                 all = jobs.order(JobOrder.newBuilder());
             }
@@ -123,10 +128,11 @@ public final class Sweeps {
     public Sweep await(long id, Consumer<Sweep> listener) {
         Sweep end = Sweep.of(jobs.await(job(id), job -> listener.accept(Sweep.of(job))));
         if (end.state() != Sweep.State.DONE) {
-            throw new RefusedException("sweep %d %s after %,d keys%s"
+            throw new RefusedException("sweep %d %s after %s%,d keys%s"
                     .formatted(
                             id,
                             end.failure().isEmpty() ? "was stopped" : "failed",
+                            end.undercounted() ? "at least " : "",
                             end.keys(),
                             end.failure().isEmpty() ? "" : ": " + end.failure()));
         }

@@ -112,7 +112,10 @@ public final class Controller {
         Horizons horizons = new Horizons(
                 layout, safePoint::fence, () -> plan.allMeasured() || now >= settings.get(Setting.DOWN_MILLIS));
         jobs = new Jobs(
-                layout, roster, catalog, new SweepPasses(layout, catalog, horizons, () -> now, clock::wallMillis));
+                layout,
+                roster,
+                catalog,
+                new SweepPasses(layout, catalog, horizons, roster::knows, () -> now, clock::wallMillis));
         retirement = new Retirement(plan, roster);
         slowNodes = new SlowNodes(roster, settings);
         reconfiguration = new Reconfiguration(layout.parameters());

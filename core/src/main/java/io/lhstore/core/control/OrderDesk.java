@@ -1,7 +1,6 @@
 package io.lhstore.core.control;
 
 import io.lhstore.core.control.jobs.Archives;
-import io.lhstore.core.control.jobs.DeletionEnds;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.protocol.table.Layout;
@@ -26,7 +25,6 @@ final class OrderDesk {
     private final Tenure tenure;
     private final long tenureId;
     private final Receipts receipts;
-    private final DeletionEnds deletionEnds;
     private final List<Waiting> undrafted = new ArrayList<>();
     private final List<Waiting> drafted = new ArrayList<>();
 
@@ -37,7 +35,6 @@ final class OrderDesk {
         this.controller = controller;
         this.tenure = tenure;
         receipts = new Receipts(layout, archives);
-        deletionEnds = new DeletionEnds(layout, controller::oldestView, tenure.context().clock::monotonic);
     }
 
     Moment moment() {
@@ -106,22 +103,18 @@ final class OrderDesk {
     void settle() {
         drafted.forEach(this::reply);
         drafted.clear();
-        deletionEnds.release();
     }
 
     private void reply(Waiting waiting) {
         AdminRequest order = waiting.call.request().getAdmin();
         Response.Builder answer = waiting.answer;
-        Runnable send = () -> tenure.confirm(() -> waiting.call.reply(answer));
         if (order.hasJob()) {
             archives.jobs().stream().filter(job -> isAbout(order.getJob(), job)).forEach(answer::addJobs);
             answer.addAllJobs(layout.jobs());
-            deletionEnds.onceHeard(send);
-            return;
         } else if (order.hasHold()) {
             answer.addAllHolds(layout.holds());
         }
-        send.run();
+        tenure.confirm(() -> waiting.call.reply(answer));
     }
 
     private static boolean isAbout(JobOrder order, ClusterJob job) {

@@ -34,11 +34,12 @@ final class ForgottenOrders {
         plan.clearObservers();
     }
 
-    /** But for a deletion that a recovery repeats, which no order can stop. */
+    /** But for a deletion that a recovery repeats, which no order can stop, and one that had left no key for a stop to spare. */
     private static void stopSweeps(Table.Builder table) {
         for (ClusterJob.Builder job : table.getJobsBuilderList()) {
             if (SweepPlans.isRunning(job)
                     && job.getSweep().getStage() != Stage.STOPPING
+                    && job.getSweep().getEnded() == 0
                     && !job.getSweep().getTask().getDryRun()
                     && !job.getSweep().getTask().getAgain()) {
                 job.setFailure("the control group was recovered, and may have forgotten an order to stop it."

@@ -92,7 +92,7 @@ final class Pass {
     /** The control group takes only a part that begins where the pass stands, so one that straddles that is of no use. */
     void follow(SweepPlan newer) {
         plan = newer;
-        ended = plan.getStage() == SweepPlan.Stage.STOPPING;
+        ended = plan.getStage() == SweepPlan.Stage.STOPPING && plan.getCountAt() == 0;
         parts.headMap(plan.getPosition()).clear();
         Part awaited = parts.get(plan.getPosition());
         if (awaited != null && awaited.isDone()) {

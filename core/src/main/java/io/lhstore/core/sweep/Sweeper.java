@@ -17,7 +17,7 @@ import java.util.Map;
 
 /** Works on the passes that the table lists. Nothing of it is durable: the table says how far each has come. */
 public final class Sweeper {
-    private record Name(long generation, long round, long timestamp) {}
+    private record Name(long generation, long round, long timestamp, boolean counts) {}
 
     private final Context context;
     private final Replicas replicas;
@@ -59,11 +59,16 @@ public final class Sweeper {
         passes = new LinkedHashMap<>();
         for (ClusterJob job : context.layout.jobs()) {
             // One that is being stopped takes no more steps, but reports its last ones.
+            // Its ledgers are then read by another pass, since a step of this one may never end.
             if (SweepPlans.isRunning(job)
                     && (job.getSweep().getStage() == SweepPlan.Stage.SWEEPING
                             || job.getSweep().getStage() == SweepPlan.Stage.STOPPING)
                     && !RecoveryPlans.isRunning(context.layout.recovery())) {
-                Name name = new Name(generation, job.getRound(), job.getSweep().getTimestamp());
+                Name name = new Name(
+                        generation,
+                        job.getRound(),
+                        job.getSweep().getTimestamp(),
+                        job.getSweep().getCountAt() != 0);
                 Pass known = before.remove(name);
                 Pass pass = known != null ? known : new Pass(context, replicas, buckets, coordination::sweep, job);
                 pass.follow(job.getSweep());

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One transaction of a sweep, as a node asks its {@link Coordinator} for it. It ends by one of the last four calls. */
 public interface SweepStep {
-    /** As the node knows it now. Only its lease changes during a step. */
+    /** As the node knows it now. Only its lease, or when it counts, changes during a step. */
     SweepPlan plan();
 
     long job();

@@ -25,7 +25,8 @@ public final class Deletions {
             return plan;
         }
         List<SweepPlan> lost = standing(jobs)
-                .filter(job -> job.getState() == State.DONE && RecoveryPlans.mayLack(plan, job.getSweep()))
+                .filter(job -> (job.getState() == State.DONE || job.getSweep().getEnded() != 0)
+                        && RecoveryPlans.mayLack(plan, job.getSweep()))
                 .map(Deletions::reach)
                 .distinct()
                 .toList();
@@ -72,6 +73,15 @@ public final class Deletions {
                 .filter(job -> rewinds.stream().noneMatch(rewind -> mayUndo(rewind, job.getSweep())));
     }
 
+    /** Whether the cluster's own backup at that timestamp may have both keys that the deletion takes, and ones it spares. */
+    public static boolean straddles(ClusterJob deletion, long backup, List<ClusterJob> jobs) {
+        SweepPlan plan = deletion.getSweep();
+        return plan.getTimestamp() != 0
+                && plan.getTimestamp() <= backup
+                && (SweepPlans.isRunning(deletion) || backup < SweepPlans.end(plan))
+                && outlasts(plan, jobs);
+    }
+
     /** Whether the cluster's keys descend from a time after its end. Each whole restore leads back to its backup. */
     public static boolean outlasts(SweepPlan deletion, List<ClusterJob> jobs) {
         List<RestorePlan> newestFirst = jobs.stream()
@@ -101,7 +111,7 @@ public final class Deletions {
         return prefix.startsWith(other) || other.startsWith(prefix);
     }
 
-    private static boolean does(ClusterJob job, Action action) {
+    public static boolean does(ClusterJob job, Action action) {
         return job.getSweep().getTask().getAction() == action
                 && !job.getSweep().getTask().getDryRun();
     }

@@ -74,6 +74,7 @@ final class SweepCheck {
     long finish() {
         wholePasses.forEach(this::checkWhole);
         wholePasses.forEach(pass -> checkCount(pass.job));
+        ended.forEach(sweep -> checkCount(sweep.job));
         Violation.unless(
                 marks.values().stream().allMatch(commits -> commits.size() == 1),
                 () -> "a backfill notified of a key twice");
@@ -131,7 +132,10 @@ final class SweepCheck {
                 .sum();
         long counted = job.getProgress().getKeys();
         Violation.unless(
-                !plan.getTallied() || plan.getTask().getDryRun() || counted == committed,
+                !plan.getTallied()
+                        || plan.getTask().getDryRun()
+                        || counted == committed
+                        || (plan.getUndercounted() && counted < committed),
                 () -> "a sweep counted " + counted + " of its " + committed + " keys: " + plan);
     }
 

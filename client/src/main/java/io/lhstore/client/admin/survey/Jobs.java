@@ -1,11 +1,13 @@
 package io.lhstore.client.admin.survey;
 
 import io.lhstore.client.RefusedException;
+import io.lhstore.client.UnavailableException;
 import io.lhstore.client.driver.Driver;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.Request;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -17,6 +19,16 @@ public final class Jobs {
 
     public Jobs(Cluster cluster) {
         this.cluster = cluster;
+    }
+
+    /** To be run whenever a job has not been recorded. It throws once the store's timeout has passed since this call. */
+    public Runnable patience() {
+        long began = System.nanoTime();
+        return () -> {
+            if (Duration.ofNanos(System.nanoTime() - began).toMillis() >= cluster.timeoutMillis()) {
+                throw new UnavailableException("nothing was started, since other jobs kept being recorded first");
+            }
+        };
     }
 
     public ClusterJob await(ClusterJob job, Consumer<ClusterJob> listener) {

@@ -17,12 +17,14 @@ import io.lhstore.protocol.request.SweepStep;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.ScanFilter;
 import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the steps of a node's sweeps. Each is an ordinary transaction that reads a page of keys at its start, and writes
@@ -44,6 +46,9 @@ final class SweepSteps {
 
     /** Fails only by a bug. */
     CompletableFuture<?> take(SweepStep step) {
+        if (step.plan().getCountAt() != 0) {
+            return count(step);
+        }
         Txn txn = new Txn(engine, null, null);
         return start(step.after())
                 .thenCompose(start -> {
@@ -57,6 +62,33 @@ final class SweepSteps {
                     txn.close();
                     ending.run();
                 });
+    }
+
+    /** Reads one bucket's ledger for a sweep that was stopped. The read's mark keeps any late step from committing. */
+    private CompletableFuture<?> count(SweepStep step) {
+        long snapshot = step.plan().getCountAt();
+        ScanFilter filter = ScanFilter.newBuilder()
+                .setNoKeys(true)
+                .setLast(step.lastPosition())
+                .setJob(step.job())
+                .setPass(step.plan().getTimestamp())
+                .build();
+        Request.Scan.Builder nothing =
+                Request.Scan.newBuilder().setSince(snapshot).setKeysOnly(true).setFilter(filter);
+        return engine.call(Calls.request(step.from(), snapshot).setChanges(nothing), engine.deadline())
+                .handle((page, failure) -> {
+                    if (failure != null || page.getCode() != Response.Code.OK) {
+                        step.failed();
+                    } else {
+                        step.succeeded(0, page.getSwept(), within(filter, page.getResume()));
+                    }
+                    return step;
+                });
+    }
+
+    /** Null if the part ends before it. */
+    private static @Nullable ByteString within(ScanFilter filter, ByteString resume) {
+        return resume.isEmpty() || ScanFilters.isBeyond(filter, resume) ? null : resume;
     }
 
     private void giveUp(SweepStep step, Throwable failure) {
@@ -124,16 +156,12 @@ final class SweepSteps {
             return task.getAction() == SweepTask.Action.REWIND;
         }
 
-        private boolean hasMore() {
-            return !resume.isEmpty() && !ScanFilters.isBeyond(scan.getFilter(), resume);
-        }
-
         /** Gives the call that ends the step. */
         CompletableFuture<Runnable> run() {
             return engine.call(Calls.request(step.from(), start).setChanges(scan), deadline)
                     .thenAccept(this::write)
                     .thenCompose(written -> isLastResort() ? commitInTurn() : commit())
-                    .thenApply(committed -> () -> step.succeeded(keys, counted, hasMore() ? resume : null));
+                    .thenApply(committed -> () -> step.succeeded(keys, counted, within(scan.getFilter(), resume)));
         }
 
         private void write(Response page) {

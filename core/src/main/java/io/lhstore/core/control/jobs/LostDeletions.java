@@ -3,6 +3,7 @@ package io.lhstore.core.control.jobs;
 import io.lhstore.protocol.table.Deletions;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.RecoveryPlans;
+import io.lhstore.protocol.table.RefillCommits;
 import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -52,6 +53,10 @@ public final class LostDeletions {
     public void review() {
         ClusterJob known = Restorations.running(layout.jobs());
         for (ClusterJob.Builder job : jobs.running()) {
+            if (job.hasRestore() && job.getRestore().getTimestamp() == 0) {
+                List<Long> cuts = cuts(job.getRestore());
+                job.getRestoreBuilder().clearCuts().addAllCuts(cuts);
+            }
             if (job.getRestore().getPhase() != RestorePlan.Phase.LOADING || Restorations.isWhole(job.getRestore())) {
                 continue;
             }
@@ -75,7 +80,7 @@ public final class LostDeletions {
             if (job.getRestore().getTimestamp() != 0
                     && !Restorations.isWhole(job.getRestore())
                     && layout.featureLevel() >= SweepPasses.TALLIES_LEVEL) {
-                extendSweeps(job.getRestore());
+                extendSweeps(job);
             }
         }
         if (!RecoveryPlans.isRunning(layout.recovery())) {
@@ -103,31 +108,61 @@ public final class LostDeletions {
 
     /** The commits in another cluster's backup say nothing about this one's deletions. */
     private List<SweepPlan> straddling(RestorePlan refill) {
-        long backup = refill.getBackupTimestamp();
-        return ended().filter(job -> refill.getOwn()
-                        && job.getSweep().getTimestamp() <= backup
-                        && backup < SweepPlans.end(job.getSweep())
-                        && Deletions.outlasts(job.getSweep(), all().toList()))
+        return ended().filter(
+                        job -> refill.getOwn() && Deletions.straddles(job, refill.getBackupTimestamp(), all().toList()))
                 .map(Deletions::reach)
                 .distinct()
                 .toList();
     }
 
+    /** They are final once the refill has its timestamp, so that every page is loaded alike. */
+    private List<Long> cuts(RestorePlan refill) {
+        if (Restorations.isWhole(refill) || !refill.getOwn() || layout.featureLevel() < RefillCommits.FEATURE_LEVEL) {
+            return List.of();
+        }
+        return RefillCommits.cuts(
+                jobs.running().stream()
+                        .map(ClusterJob.Builder::getSweep)
+                        .filter(sweep -> goesByAge(sweep, refill))
+                        .toList(),
+                refill.getBackupTimestamp());
+    }
+
+    /** Whether the sweep deletes those of the backup's keys that are old enough. A whole restore has made all keys new. */
+    private boolean goesByAge(SweepPlan sweep, RestorePlan refill) {
+        return switch (sweep.getTask().getAction()) {
+            case DELETE ->
+                sweep.getStage() == Stage.SWEEPING
+                        && !sweep.getTask().getAgain()
+                        && Deletions.outlasts(sweep, all().toList());
+            case EXPIRE ->
+                sweep.getStage() != Stage.STOPPING && refill.getOwn() && jobs.horizon() < refill.getBackupTimestamp();
+            case NONE, REWIND, BACKFILL, UNRECOGNIZED -> false;
+        };
+    }
+
     /** A new round, since a node whose table lacks the refill would pass over its keys. */
-    private void extendSweeps(RestorePlan refill) {
+    private void extendSweeps(ClusterJob refill) {
         for (ClusterJob.Builder job : jobs.running()) {
             SweepPlan sweep = job.getSweep();
-            SweepTask task = sweep.getTask();
-            if (sweep.getStage() == Stage.SWEEPING
-                    && !SweepPlans.covers(sweep, refill.getTimestamp())
-                    && (task.getAction() == Action.BACKFILL
-                            || (task.getAction() == Action.DELETE
-                                    && !task.getAgain()
-                                    && holdsFor(sweep, refill.getBackupTimestamp())))) {
-                job.getSweepBuilder().addRefills(refill.getTimestamp());
+            List<Long> more = due(sweep, refill).stream()
+                    .filter(commit -> !SweepPlans.covers(sweep, commit))
+                    .toList();
+            if (!more.isEmpty()) {
+                job.getSweepBuilder().addAllRefills(more);
                 jobs.startOver(job, "a refill brings back keys that are older than it");
             }
         }
+    }
+
+    /** A rule forgets a refill after one whole pass, since it would otherwise read all keys that are older in each. */
+    private List<Long> due(SweepPlan sweep, ClusterJob refill) {
+        RestorePlan plan = refill.getRestore();
+        if (sweep.getTask().getAction() == Action.BACKFILL && sweep.getStage() == Stage.SWEEPING) {
+            return RefillCommits.all(plan);
+        }
+        boolean isPast = SweepPlans.isRule(sweep.getTask()) && refill.getState() != State.RUNNING;
+        return !isPast && goesByAge(sweep, plan) ? RefillCommits.dueTo(sweep, plan) : List.of();
     }
 
     private void repeat() {

@@ -7,6 +7,7 @@ import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RangeSet;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.RefillCommits;
 import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -201,11 +202,10 @@ final class RestorePhases implements JobKind {
         hearing.asking = true;
         Request.Builder advance =
                 Request.newBuilder().setAdmin(AdminRequest.newBuilder().setAdvanceOracle(above));
-        // The first is the start of all the keys' versions, which no transaction may share.
-        Request.Builder two = Request.newBuilder()
-                .setTimestamps(Request.Timestamps.newBuilder().setCount(2));
+        Request.Builder take = Request.newBuilder()
+                .setTimestamps(Request.Timestamps.newBuilder().setCount(RefillCommits.TIMESTAMPS));
         ask.accept(question(
-                hearing, advance, _ -> ask.accept(question(hearing, two, start -> hearing.timestamp = start + 1))));
+                hearing, advance, _ -> ask.accept(question(hearing, take, start -> hearing.timestamp = start + 1))));
     }
 
     private static Question question(Hearing hearing, Request.Builder request, LongConsumer answered) {

@@ -3,6 +3,7 @@ package io.lhstore.core.control.jobs;
 import io.lhstore.core.control.retention.Horizons;
 import io.lhstore.core.runtime.PeerContext.Question;
 import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.table.Deletions;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.SweepPlans;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,12 +41,16 @@ public final class SweepPasses implements JobKind {
     private static final int RENEWAL_MILLIS = 1000;
     private static final int STOPPING_POLL_MILLIS = 100;
 
+    /** A stop waits no longer for one bucket's ledger. */
+    private static final long LEDGER_WAIT = Timestamps.ofMillis(4000);
+
     /** A rule's passes are a tenth of its time apart, up to this. */
     private static final long LONGEST_PERIOD_MILLIS = Duration.ofDays(1).toMillis();
 
     private final Layout layout;
     private final ObserverCatalog catalog;
     final Horizons horizons;
+    private final LongPredicate nodesKnow;
     private final LongSupplier clock;
     private final LongSupplier wallMillis;
 
@@ -60,13 +66,27 @@ public final class SweepPasses implements JobKind {
         /** The oracle's answer, until the next review. */
         long timestamp;
 
+        /** Whether it has found the pass whole, and then the first version of the table to say so. */
+        boolean ended;
+
+        long endedIn;
+
+        /** While the ledgers of a stopped sweep come in: the timestamp at which the position last moved. */
+        long movedAt;
+
         Watch(ClusterJob.Builder job) {
             tally = new SweepTally(job);
         }
     }
 
     public SweepPasses(
-            Layout layout, ObserverCatalog catalog, Horizons horizons, LongSupplier clock, LongSupplier wallMillis) {
+            Layout layout,
+            ObserverCatalog catalog,
+            Horizons horizons,
+            LongPredicate nodesKnow,
+            LongSupplier clock,
+            LongSupplier wallMillis) {
+        this.nodesKnow = nodesKnow;
         this.layout = layout;
         this.catalog = catalog;
         this.horizons = horizons;
@@ -134,10 +154,14 @@ public final class SweepPasses implements JobKind {
         return null;
     }
 
-    /** It keeps its timestamp, so what was written since it began is still left alone. */
+    /** It keeps its timestamp, so what was written since it began is still left alone. A rule rests no longer, since expired keys may be back. */
     @Override
     public void startOver(ClusterJob.Builder job) {
-        job.getSweepBuilder().clearPosition().clearKeysBehind().setRecovery(recovery());
+        SweepPlan.Builder plan = job.getSweepBuilder();
+        plan.clearPosition().clearKeysBehind().clearEnded().setRecovery(recovery());
+        if (plan.getStage() == Stage.RESTING) {
+            plan.setStage(Stage.STARTING);
+        }
     }
 
     @Override
@@ -159,8 +183,7 @@ public final class SweepPasses implements JobKind {
             case SWEEPING -> carryOn(job, watch, fresh);
             case STOPPING, UNRECOGNIZED -> {
                 if (fresh > plan.getLease()) {
-                    watch.tally.record(job);
-                    job.setState(job.getFailure().isEmpty() ? State.ABANDONED : State.FAILED);
+                    windUp(job, watch, fresh);
                 }
             }
         }
@@ -171,7 +194,9 @@ public final class SweepPasses implements JobKind {
         } else if (!RecoveryPlans.isRunning(layout.recovery())) {
             askForTimestamp(
                     watch,
-                    watch.tally.isWhole() && job.getSweep().getStage() == Stage.SWEEPING ? 0 : RENEWAL_MILLIS,
+                    watch.tally.isWhole() && !watch.ended && job.getSweep().getStage() == Stage.SWEEPING
+                            ? 0
+                            : RENEWAL_MILLIS,
                     ask);
         }
         return null;
@@ -232,11 +257,15 @@ public final class SweepPasses implements JobKind {
         }
         if (tally.isWhole() && rule) {
             tally.record(job);
-            plan.setStage(Stage.RESTING);
+            plan.setStage(Stage.RESTING).clearRefills();
         } else if (tally.isWhole()) {
-            if (fresh != 0 && watch.askedWhenWhole) {
+            if (!watch.ended && fresh != 0 && watch.askedWhenWhole) {
+                watch.ended = true;
+                plan.setEnded(plan.getTallied() ? fresh : 0);
+            }
+            if (watch.ended && outlastsControl(job.build(), watch)) {
                 tally.record(job);
-                plan.setStage(Stage.RESTING).setEnded(plan.getTallied() ? fresh : 0);
+                plan.setStage(Stage.RESTING).setUndercounted(hasPassedOver(job));
                 job.setState(job.getFailure().isEmpty() ? State.DONE : State.FAILED);
             }
         } else if (failure != null) {
@@ -252,6 +281,57 @@ public final class SweepPasses implements JobKind {
                 plan.setLapTimestamp(fresh).setLapWrittenBefore(expired);
             }
         }
+    }
+
+    /**
+     * A rebuilt control group has only the nodes' tables, and can't repeat a deletion that may have been stopped halfway.
+     * So nobody hears that one is done before those show that it was whole.
+     */
+    private boolean outlastsControl(ClusterJob job, Watch watch) {
+        if (!Deletions.does(job, Action.DELETE) || job.getSweep().getTask().getAgain()) {
+            return true;
+        } else if (watch.endedIn == 0 && layout.jobs().contains(job)) {
+            watch.endedIn = layout.version();
+        }
+        return watch.endedIn != 0 && nodesKnow.test(watch.endedIn);
+    }
+
+    /** Nothing of it commits any more. Only the buckets' ledgers know all that did, but a stop must end without them too. */
+    private static void windUp(ClusterJob.Builder job, Watch watch, long fresh) {
+        SweepPlan plan = job.getSweep();
+        boolean uncounted = !watch.tally.isWhole()
+                && plan.getTimestamp() != 0
+                && !plan.getTask().getDryRun();
+        if (watch.movedAt == 0) {
+            watch.movedAt = fresh;
+        }
+        boolean waits = uncounted && plan.getTallied() && !SweepPlans.isRule(plan.getTask());
+        if (waits && fresh < plan.getCountAt() + Timestamps.ofMillis(RENEWAL_MILLIS)) {
+            return;
+        }
+        watch.tally.record(job);
+        if (job.getSweep().getPosition() != plan.getPosition()) {
+            watch.movedAt = fresh;
+        }
+        long stoppedAt =
+                plan.getCountAt() != 0 ? plan.getStoppedAt() : job.getSweep().getPosition();
+        if (waits && fresh < watch.movedAt + LEDGER_WAIT) {
+            job.getSweepBuilder().setCountAt(fresh).setStoppedAt(stoppedAt);
+        } else {
+            job.getSweepBuilder()
+                    .clearCountAt()
+                    .clearStoppedAt()
+                    .setPosition(stoppedAt)
+                    .setUndercounted(uncounted || hasPassedOver(job));
+            job.setState(job.getFailure().isEmpty() ? State.ABANDONED : State.FAILED);
+        }
+    }
+
+    /** Whether it is a rewind that has left a bucket without history, and so without reading its ledger. */
+    private static boolean hasPassedOver(ClusterJob.Builder job) {
+        return job.getSweep().getTask().getAction() == Action.REWIND
+                && job.getSweep().getTimestamp() != 0
+                && !job.getFailure().isEmpty();
     }
 
     private void askForTimestamp(Watch watch, int everyMillis, Consumer<Question> ask) {

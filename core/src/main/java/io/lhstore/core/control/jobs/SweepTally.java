@@ -21,6 +21,7 @@ final class SweepTally {
     SweepTally(ClusterJob.Builder job) {
         timestamp = job.getSweep().getTimestamp();
         position = job.getSweep().getPosition();
+        whole = position == Range.ALL.last();
         keysBehind = job.getSweep().getTallied()
                 ? job.getSweep().getKeysBehind()
                 : job.getProgress().getKeys();

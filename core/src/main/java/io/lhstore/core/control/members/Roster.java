@@ -200,6 +200,18 @@ public final class Roster {
         return oldestView;
     }
 
+    /**
+     * Whether all live nodes have that version of the table, and they hold most of the replicas. The latter is so whenever
+     * every bucket has a quorum, and not for a control group that is cut off.
+     */
+    public boolean knows(long version) {
+        return oldestView >= version
+                && hosts.stream()
+                                .mapToLong(host -> host.live ? host.buckets.size() : -host.buckets.size())
+                                .sum()
+                        > 0;
+    }
+
     /** What every member supports. One that is up counts only once it has said so, since it may have been downgraded. */
     public int featureLevel() {
         return oldestView == 0

@@ -14,6 +14,7 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Deletions;
+import io.lhstore.protocol.table.RefillCommits;
 import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Response;
@@ -21,10 +22,11 @@ import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.RestorePlan.Phase;
 import io.lhstore.protocol.wire.RestoreStep;
+import java.util.Map;
 
 /**
- * Commits the pages of a restore. The bucket is closed and was empty, so no key needs a check. All have one timestamp,
- * so a page that comes twice changes nothing.
+ * Commits the pages of a restore. The bucket is closed and was empty, so no key needs a check. The plan fixes each
+ * key's commit, so a page that comes twice changes nothing.
  */
 public final class Loads {
     private final Bucket bucket;
@@ -71,19 +73,27 @@ public final class Loads {
         LoadPage entries = new LoadPage(whole);
         ByteString page = whole.substring(0, entries.skipWhile(key -> range.contains(Keys.position(key))));
         Response.Builder answer = Response.newBuilder().setResume(entries.key());
-        if (plan.getDeletionsCount() > 0 || plan.getStraddlingCount() > 0) {
-            page = LoadPage.without(
-                    page,
-                    call.request().getLoad().getCommitsList(),
-                    (key, commit) -> Deletions.leavesOut(plan, key, commit),
-                    answer::addLeftOut);
-        }
+        Map<Long, ByteString> parts = plan.getDeletionsCount() + plan.getStraddlingCount() + plan.getCutsCount() == 0
+                ? Map.of(plan.getTimestamp(), page)
+                : LoadPage.divide(
+                        page,
+                        call.request().getLoad().getCommitsList(),
+                        (key, commit) -> Deletions.leavesOut(plan, key, commit) ? 0 : RefillCommits.of(plan, commit),
+                        answer::addLeftOut);
         // The page's notices may be for observers that this table is the first to have.
         jobs.tick();
+        // This one has the notices. Even if it is empty it comes first, since an undoing clears from the first load on.
         Batch batch = proposals.add(
                 new BucketCommand.Fill(
-                        plan.getTimestamp(), page, call.request().getLoad().getNoticesId()),
+                        plan.getTimestamp(),
+                        parts.getOrDefault(plan.getTimestamp(), ByteString.EMPTY),
+                        call.request().getLoad().getNoticesId()),
                 null);
+        for (Map.Entry<Long, ByteString> part : parts.entrySet()) {
+            if (part.getKey() != plan.getTimestamp()) {
+                batch = proposals.add(new BucketCommand.Fill(part.getKey(), part.getValue(), 0), null);
+            }
+        }
         proposals.afterApplied(batch, call, () -> call.reply(answer));
     }
 }
