@@ -14,10 +14,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The holds of one backup. While it runs, they keep its snapshot and the deletions since its parent. After it,
- * one keeps the records of deletions for the
- * next link of its chain. A backup is as good without them, as it is with a client's certificate, in a cluster that is
- * being upgraded, or with no control group: then it can't outlive its director, and no link may be able to follow it.
+ * The holds of one backup. While it runs, they keep its snapshot and the deletions since its parent. After it, one keeps
+ * the records of deletions for the next link of its chain. A backup is as good without them, as it is with a client's
+ * certificate or with no control group: then it can't outlive its director, and no link may be able to follow it.
  */
 final class BackupHolds {
     /** How long an interrupted backup can be resumed. Meanwhile nothing is cleaned up. */

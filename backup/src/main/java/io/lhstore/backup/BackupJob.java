@@ -46,7 +46,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Directs a backup. All that it knows is in the archive, so any node can take over, also after the command's death. */
 final class BackupJob {
-    private static final int CHAINS_FEATURE_LEVEL = 3;
 
     private final Store store;
     private final Archive archive;
@@ -167,17 +166,17 @@ final class BackupJob {
 
     private List<Backfill> backfills(Layout layout, Snapshot snapshot) {
         long timestamp = snapshot.timestamp();
-        int level = layout.featureLevel();
+
         if (job.getBackup().getTimestamp() != 0) {
-            return Backfill.of(store.admin().copying().jobsSince(timestamp, layout), level, timestamp, false);
+            return Backfill.of(store.admin().copying().jobsSince(timestamp, layout), timestamp, false);
         }
         // One may have begun between that table and the snapshot, while the place was read.
         List<ClusterJob> later = currentLayout().jobs().stream()
                 .filter(now -> layout.jobs().stream().noneMatch(before -> before.getId() == now.getId()))
                 .toList();
         return Stream.concat(
-                        Backfill.of(layout.jobs(), level, timestamp, true).stream(),
-                        Backfill.of(later, level, timestamp, false).stream())
+                        Backfill.of(layout.jobs(), timestamp, true).stream(),
+                        Backfill.of(later, timestamp, false).stream())
                 .toList();
     }
 
@@ -244,7 +243,7 @@ final class BackupJob {
         if (earlier != null) {
             earlier.requireToFollow(plan.cluster(), RecoveryPlans.id(layout.recovery()));
         }
-        if (gaps.list().isEmpty() && !endsChain() && layout.featureLevel() >= CHAINS_FEATURE_LEVEL) {
+        if (gaps.list().isEmpty() && !endsChain()) {
             try {
                 holds.openChain(Duration.ofMillis(job.getBackup().getChainMillis()));
             } catch (RefusedException | UnavailableException e) {

@@ -39,8 +39,7 @@ final class Errands {
                 if (read.getLoadCount() == 0) {
                     requirePart(read.getFile());
                     PartReader.check(archive, read, tally);
-                } else if (read.getLinksCount() == 0) {
-                    throw new IllegalArgumentException("a restore needs feature level 3: finish upgrading the nodes");
+
                 } else {
                     read.getLinksList()
                             .forEach(link -> link.getFilesList().forEach(file -> requirePart(file.getFile())));

@@ -15,12 +15,6 @@ public final class CombinerQueues {
     /** Rows are hashed, so the only way to find all queues is to try every number. */
     public static final int MOST = 4096;
 
-    /**
-     * From this feature level on, a bucket takes the trigger of a whole queue even if it has no such observer. It notifies
-     * if the definition comes before its commit. Otherwise the definition's search finds the queue.
-     */
-    public static final int UNDEFINED_TRIGGERS_LEVEL = 4;
-
     private static final String PREFIX = "combiner:";
     private static final ByteString PREFIX_BYTES = ByteString.copyFromUtf8(PREFIX);
     private static final Pattern QUEUE = Pattern.compile(PREFIX + "(.+):\\d{1,4}");

@@ -13,9 +13,6 @@ public final class ReservedRows {
     /** A restore of 0.2.0 gives this key a value before it loads its first key, and deletes it after its last. */
     public static final ByteString RESTORE_MARK = standIn(0);
 
-    /** From this {@link io.lhstore.protocol.table.FeatureLevel} on, the table says whether the mark is there. */
-    public static final int RESTORE_MARK_LEVEL = 4;
-
     private ReservedRows() {}
 
     /** A short key that nobody else uses. To delete it changes nothing, and leaves the record that a primary needs. */

@@ -3,7 +3,6 @@ package io.lhstore.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ObserverDefinition;
@@ -18,12 +17,6 @@ class BackfillEndTest extends SweepScript {
 
     @Test
     void aSnapshotAfterItsEndIsOwedNothing() {
-        assertItIsOverOnceItHasEnded();
-    }
-
-    @KnownIssue(IS_OVER)
-    void norIsItDuringAnUpgrade() {
-        featureLevel = 3;
         assertItIsOverOnceItHasEnded();
     }
 

@@ -150,16 +150,6 @@ class ChangesFaultsTest extends Script {
         assertThat(counter("leased_reads")).isZero();
     }
 
-    @Test
-    void theyAreRefusedUntilTheUpgradeIsFinished() {
-        featureLevel = 2;
-        start(3, 1);
-        long since = timestamp();
-
-        assertThatThrownBy(() -> send(changes(since, timestamp()))).hasMessageContaining("finish upgrading");
-        assertThatThrownBy(() -> holdDeletions("feed", since, 1000)).hasMessageContaining("finish upgrading");
-    }
-
     private void outliveNow() {
         long now = timestamp();
         eventually("the safe point passes it", () -> cluster.layout.safePoint() > now);

@@ -9,10 +9,15 @@ import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.cluster.Cluster;
+import io.lhstore.simulator.world.Hardware;
 import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Wires;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Nodes and clients of different releases. */
@@ -27,16 +32,16 @@ class CompatibilityTest extends Script {
 
     @Test
     void theLevelRisesOnceEveryMemberSupportsIt() {
-        featureLevel = 1;
+        featureLevel = FeatureLevel.OLDEST;
         start(3, 2);
         put("a/", "1");
         List<Host> hosts = cluster.hosts();
         hosts.subList(0, 2).forEach(host -> restartAt(host, FeatureLevel.SUPPORTED));
         hosts.getLast().crash();
         seconds(10);
-        assertThat(cluster.layout.featureLevel())
+        assertThat(cluster.layout.recordedLevel())
                 .as("with an old member that is down")
-                .isEqualTo(1);
+                .isEqualTo(FeatureLevel.OLDEST);
 
         restartAt(hosts.getLast(), FeatureLevel.SUPPORTED);
 
@@ -45,13 +50,41 @@ class CompatibilityTest extends Script {
         assertThat(someone.engine.featureLevel()).isEqualTo(FeatureLevel.SUPPORTED);
     }
 
+    /** As after all nodes of an older cluster were stopped and upgraded, but for one. */
+    @Test
+    void aTableBelowTheOldestLevelRisesToItBesideAnOlderMember() {
+        cluster = new Cluster(world, settings, () -> Hardware.STEADY, 1, zones);
+        IntStream.range(0, 4).forEach(_ -> cluster.add(Member.Role.ANY));
+        Host left = cluster.hosts().getLast();
+        Wires.Tap unheard = (from, _, frame) -> {
+            Frame.Builder rest = frame.toBuilder();
+            if (from.equals(left.port())) {
+                rest.clearPeer();
+                frame.getPeerList().stream()
+                        .filter(message -> !message.hasJoin() && !message.hasReport())
+                        .forEach(rest::addPeer);
+            }
+
+            return rest.build();
+        };
+        cluster.wires.tap(unheard);
+        // The running nodes keep their level, and the first table gets this one.
+        cluster.hosts().forEach(host -> host.install(FeatureLevel.OLDEST - 1));
+        cluster.init(Parameters.newBuilder().setReplicas(3).setInitialBuckets(1).setBucketBytes(1 << 20));
+        seconds(10);
+
+        assertThat(cluster.member(left).orElseThrow().getFeatureLevel()).isLessThan(FeatureLevel.OLDEST);
+        assertThat(cluster.layout.recordedLevel()).isEqualTo(FeatureLevel.OLDEST);
+        cluster.wires.untap(unheard);
+    }
+
     @Test
     void aNodeTooOldForItsFolderStopsAndKeepsIt() {
         start(3, 1);
         put("a/", "1");
         Host host = followers(0).getFirst();
 
-        assertThatThrownBy(() -> restartAt(host, 1)).hasMessageContaining("too old");
+        assertThatThrownBy(() -> restartAt(host, FeatureLevel.OLDEST)).hasMessageContaining("too old");
 
         restartAt(host, FeatureLevel.SUPPORTED);
         assertThat(host.inspect().getCountersOrThrow("snapshots_installed")).isZero();
@@ -60,7 +93,7 @@ class CompatibilityTest extends Script {
     @Test
     void aNodeTooOldForTheClusterStopsAndNeverJoins() {
         start(3, 1);
-        Host old = cluster.add(Member.Role.ANY, 1);
+        Host old = cluster.add(Member.Role.ANY, FeatureLevel.OLDEST);
 
         assertThatThrownBy(() -> seconds(5)).hasStackTraceContaining("too old");
 

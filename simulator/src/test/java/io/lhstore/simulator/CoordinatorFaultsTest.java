@@ -212,18 +212,6 @@ class CoordinatorFaultsTest extends Script {
     }
 
     @Test
-    void aClusterThatIsNotUpgradedCoordinatesNothing() {
-        featureLevel = 2;
-        start(3, BUCKETS);
-        assertThat(thin(0, read(0, PRIMARY)).getCode()).isEqualTo(Code.UNSUPPORTED);
-        Client client = client(Options.DEFAULT.with(Options.Path.COORDINATED));
-        Hold<Request> asked = hold(Request.class, Request::hasCoordinate);
-        update(client, 1);
-        update(client, 1);
-        assertThat(asked.hasCaught()).isFalse();
-    }
-
-    @Test
     void aThinClientWaitsItsTurn() {
         start(3, BUCKETS);
         long older = timestamp();

@@ -4,16 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.client.UnavailableException;
-import io.lhstore.client.admin.Recovery;
 import io.lhstore.client.admin.Status;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.Directive;
-import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Member.Role;
 import io.lhstore.protocol.wire.RaftMessage;
-import io.lhstore.protocol.wire.RecoveryPlan.Stage;
-import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.cluster.Advice;
 import io.lhstore.simulator.world.Disk;
@@ -114,19 +110,6 @@ class FormerMembersFaultsTest extends Script {
         assertThat(get("k/")).isEqualTo("before");
     }
 
-    @Test
-    void beforeAnUpgradeIsOverNoTableIsConfirmedAndStatusAdvisesTrust() {
-        featureLevel = 3;
-        List<Host> holders = startOn(3, 3);
-        holders.forEach(Host::crash);
-        holders.getFirst().replaceDisk(Disk.empty());
-        holders.forEach(Host::start);
-
-        assertNobodyServes(3);
-        Advice.trust(cluster, cluster.running());
-        assertThat(get("k/")).isEqualTo("before");
-    }
-
     @ParameterizedTest(name = "{0} control nodes")
     @ValueSource(ints = {0, 3})
     void aCopyOfARecoverysOnlyVoterServesNothing(int control) {
@@ -202,33 +185,6 @@ class FormerMembersFaultsTest extends Script {
         cluster.add(Role.ANY);
     }
 
-    @Test
-    void beforeAnUpgradeIsOverStatusAdvisesTrustForABucketThatRestartsInItsRecovery() {
-        featureLevel = 3;
-        List<Host> holders = startOn(3, 3);
-        Host survivor = holders.getFirst();
-        holders.subList(1, 3).forEach(Host::destroy);
-        seconds(5);
-        Rescuer rescuer = new Rescuer(cluster);
-        Recovery.Plan plan = rescuer.recovery.plan(rescuer.recovery.suspects()).orElseThrow();
-        Hold<Request> reports = hold(
-                Request.class, request -> request.getAdmin().getRecoveryReport().getStep() == Stage.REBUILDING_VALUE);
-        rescuer.begin(plan);
-        eventually("it is rebuilt", () -> cluster.leader(0).isPresent());
-        seconds(1);
-        survivor.crash();
-        survivor.start();
-        reports.stopCatching();
-        seconds(5);
-
-        assertThat(cluster.leader(0)).isEmpty();
-        Advice.trust(cluster, cluster.running());
-        rescuer.await(plan);
-        assertThat(get("k/")).isEqualTo("before");
-        cluster.add(Role.ANY);
-        cluster.add(Role.ANY);
-    }
-
     @ParameterizedTest(name = "{0} nodes and replicas")
     @ValueSource(ints = {1, 2})
     void fewReplicasByDesignRestartUnaided(int count) {
@@ -237,75 +193,6 @@ class FormerMembersFaultsTest extends Script {
         nodes.forEach(Host::start);
 
         assertThat(get("k/")).isEqualTo("before");
-    }
-
-    /** Release 0.3.0 neither sets nor reads the condition. */
-    @ParameterizedTest(name = "the deposed leader still runs: {0}")
-    @ValueSource(booleans = {false, true})
-    void formerVotersServeNothingThoughTheConditionIsIgnored(boolean running) {
-        featureLevel = 3;
-        List<Host> former = startOn(3, 3);
-        Host deposed = leader(0);
-        former.remove(deposed);
-        former.add(deposed);
-        Disk copy = former.getFirst().disk().copy();
-        deposed.clock().setRate(0);
-        Runnable reconnect = isolate(deposed.port());
-        List<Host> newcomers = moveAllBut(former);
-        long snapshot = timestamp();
-        cluster.wires.tap((_, _, frame) -> {
-            Frame.Builder unconditional = frame.toBuilder();
-            unconditional.getRaftBuilderList().forEach(RaftMessage.Builder::clearOldestConfiguration);
-            return unconditional.build();
-        });
-        List<RaftMessage> counting = new ArrayList<>();
-        long held = replica(deposed, 0).orElseThrow().getLastIndex();
-        cluster.wires.tap((_, to, frame) -> {
-            frame.getRaftList().stream()
-                    .filter(message -> to.equals(deposed.port()) && message.getGroup() == 0 && message.getEmptied())
-                    .filter(message -> switch (message.getKind()) {
-                        case PRE_VOTED, VOTED, CONFIRMED -> true;
-                        case APPENDED -> message.getIndex() > held;
-                        default -> false;
-                    })
-                    .forEach(counting::add);
-            return frame;
-        });
-
-        newcomers.forEach(Host::crash);
-        forget(former.subList(0, 2), former.getFirst(), copy);
-        former.get(1).start();
-        seconds(2);
-        Hold<Directive> tables = hold(Directive.class, _ -> true);
-        former.getFirst().start();
-        reconnect.run();
-        deposed.clock().setRate(100);
-        if (!running) {
-            deposed.crash();
-            deposed.start();
-            seconds(5);
-        }
-        CompletableFuture<Response> answer = ask(deposed, getAt("k/", snapshot));
-        seconds(10);
-
-        assertValueOrRetry(await(answer), "after");
-        assertThat(counting).as("what 0.3.0 would count").isEmpty();
-        tables.stopCatching();
-        newcomers.forEach(Host::start);
-        assertThat(get("k/")).isEqualTo("after");
-    }
-
-    @Test
-    void beforeAnUpgradeIsOverAnEmptiedNodeIsRefilledUnaided() {
-        featureLevel = 3;
-        List<Host> nodes = startOn(3, 0);
-        restartEmpty(nodes.getFirst());
-        put("k/", "after");
-        awaitRest();
-        nodes.getLast().crash();
-
-        assertThat(get("k/")).isEqualTo("after");
-        nodes.getLast().start();
     }
 
     private Host recoverOnOne(int control) {

@@ -211,21 +211,6 @@ class GenerationFaultsTest extends Script {
     }
 
     @Test
-    void aGivenUpNodeOfTheReleaseBeforeIsToldThatItIsTooOld() {
-        featureLevel = 2;
-        start(3, 1);
-        leftInPieces = true;
-        Host old = cluster.host(3);
-        Runnable heal = part(List.of(old));
-        begin(cluster.host(1), 77, List.of(old));
-        // That release knows nothing of lineages.
-        cluster.wires.tap((from, to, frame) ->
-                to.equals(old.port()) ? frame.toBuilder().clearLineage().build() : frame);
-        heal.run();
-        assertThatThrownBy(() -> seconds(2)).hasMessageContaining("too old");
-    }
-
-    @Test
     void rivalsRefuseEachOtherAndKeepAllThatTheyHave() {
         controlNodes = 3;
         start(6, 1);

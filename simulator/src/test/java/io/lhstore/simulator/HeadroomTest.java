@@ -145,14 +145,25 @@ class HeadroomTest extends Script {
         stopped = true;
     }
 
-    /** It misses by little, so a change in the run's course can make it pass with nothing fixed. */
+    /** One run misses by little or not at all, as its course happens to go. So every one of several must meet it. */
     @KnownIssue("its busy share after 10 s")
     void aSaturatedMachineIsRelievedWithinTenSeconds() {
+        double share = shareAfterTenSeconds();
+        for (int run = 1; run < 20 && share < 0.9; run++) {
+            HeadroomTest another = new HeadroomTest();
+            IntStream.range(0, run).forEach(_ -> another.world.newDice());
+            share = another.shareAfterTenSeconds();
+            another.everyPromiseHolds();
+        }
+
+        assertThat(share).as("its busy share after 10 s").isLessThan(0.9);
+    }
+
+    private double shareAfterTenSeconds() {
         startWithOneAt(0.28);
         busy(10);
         double share = busy(2).getFirst();
         stopped = true;
-
-        assertThat(share).as("its busy share after 10 s").isLessThan(0.9);
+        return share;
     }
 }

@@ -187,17 +187,6 @@ class LargeValuesTest extends Script {
         assertThat(get("c/")).isEqualTo(VALUE);
     }
 
-    @Test
-    void nobodyAsksUntilTheUpgradeIsFinished() {
-        featureLevel = 3;
-        start(3, 1);
-        Hold<Request> asked = hold(Request.class, Request::hasAskRoom);
-
-        put("large/", VALUE);
-        await(write(someone, PART, keys("many")));
-        assertThat(asked.hasCaught()).isFalse();
-    }
-
     private static Request.Builder askRoom(String key, long start) {
         return request(key, start).setAskRoom(Request.AskRoom.newBuilder().setBytes(Limits.LARGE_VALUE_BYTES));
     }

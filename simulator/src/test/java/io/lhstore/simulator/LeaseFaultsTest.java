@@ -216,15 +216,4 @@ class LeaseFaultsTest extends Script {
         commitLate(0, timestamp());
         assertThatTheStaleLeaderMissesNothing();
     }
-
-    @Test
-    void nothingIsLeasedWhileANodeWouldNotUnderstandIt() {
-        featureLevel = 1;
-        start(3, 1);
-        for (int i = 0; i < 10; i++) {
-            get(KEY);
-            world.run(100 * MILLI);
-        }
-        assertThat(counter("leased_reads")).isZero();
-    }
 }

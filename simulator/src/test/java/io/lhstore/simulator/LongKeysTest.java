@@ -49,19 +49,6 @@ class LongKeysTest extends Script {
     }
 
     @Test
-    void theyAreWhileNodesOfAnEarlierReleaseMustReadTheLog() {
-        featureLevel = 3;
-        start(3, 1);
-        long start = lockAll();
-        long logged = loggedBytes();
-
-        KEYS.forEach(key -> send(rollback(key, start)));
-
-        assertThat(loggedBytes() - logged).isGreaterThan(3L * KEYS.size() * KEY_BYTES);
-        assertMarkersRefuseLatePrewrites(start);
-    }
-
-    @Test
     void aLateLockExpiresAndThenCannotCommit() {
         start(3, 1);
         String key = KEYS.getFirst();

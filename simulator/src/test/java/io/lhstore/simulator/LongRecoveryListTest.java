@@ -1,7 +1,6 @@
 package io.lhstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.client.Key;
 import io.lhstore.client.admin.Casualty;
@@ -110,36 +109,6 @@ class LongRecoveryListTest extends Script {
         rescuer.recover(lost);
         assertWhole(rescuer.casualties);
         assertWhole(rescuer.recovery.last().orElseThrow().earlier().getFirst().casualties());
-    }
-
-    @Test
-    void beforeTheUpgradeItIsWholeInOneMessage() {
-        featureLevel = 3;
-        strand(TRANSACTIONS);
-
-        rescuer.recover(lost);
-        assertWhole(rescuer.casualties);
-    }
-
-    @Test
-    void oneThatIsTooLongForThatWaitsForTheUpgrade() {
-        featureLevel = 3;
-        strand(2 * TRANSACTIONS);
-        hold(Request.class, request -> measure(request.getAdmin().getSerializedSize()));
-        Recovery.Plan plan = begin();
-
-        assertThatThrownBy(() -> rescuer.await(plan)).hasMessageContaining("upgrade");
-        put(keyIn(0, BUCKETS, "served"), "meanwhile");
-        for (Host host : List.copyOf(cluster.running())) {
-            host.crash();
-            host.install(4);
-            host.start();
-            seconds(2);
-        }
-
-        rescuer.await(plan);
-        assertThat(longestMessage).isLessThan(2 * PAGE_BYTES);
-        assertWhole(rescuer.casualties);
     }
 
     private boolean isFirstAt(Stage stage) {

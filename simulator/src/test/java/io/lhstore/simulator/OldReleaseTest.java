@@ -8,12 +8,10 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.wire.AdminRequest;
-import io.lhstore.protocol.wire.Frame;
-import io.lhstore.protocol.wire.HoldOrder;
+import io.lhstore.protocol.wire.AskBacklog;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
-import io.lhstore.simulator.world.Host;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,20 +22,12 @@ class OldReleaseTest extends Script {
             Keys.encode(HexFormat.of().parseHex("ff6c687072696dff0000000000000000"), new byte[0]);
 
     @Test
-    void anOrderThatAnOldNodePassesOnUnreadWaitsForItsLevel() {
-        featureLevel = 2;
+    void aListingWithoutPagesIsRefused() {
         start(3, 1);
-        HoldOrder.Builder order = HoldOrder.newBuilder()
-                .setName("h")
-                .setTimestamp(timestamp())
-                .setMillis(600_000)
-                .setDeletionsOnly(true);
+        Request.Builder listing =
+                request("a/", timestamp()).setAskBacklog(AskBacklog.newBuilder().setList(true));
 
-        passOn(
-                Groups.CONTROL,
-                Request.newBuilder().setAdmin(AdminRequest.newBuilder().setHold(order)));
-
-        assertThat(cluster.layout.holds()).isEmpty();
+        assertThat(await(ask(leader(0), listing)).getDetail()).contains("too old");
     }
 
     @Test
@@ -64,7 +54,7 @@ class OldReleaseTest extends Script {
             Response answer =
                     await(ask(leader(Groups.CONTROL), Request.newBuilder().setAdmin(order)));
             assertThat(answer.getCode()).isEqualTo(Response.Code.INVALID);
-            assertThat(answer.getDetail()).contains("0.4.0");
+            assertThat(answer.getDetail()).contains("too old");
         }
         seconds(2);
         assertThat(cluster.layout.recovery().hasLineage()).isFalse();
@@ -75,18 +65,5 @@ class OldReleaseTest extends Script {
                 .setKey(MARK)
                 .setTimestamp(start)
                 .setPrewrite(Request.Prewrite.newBuilder().setPrimary(MARK).setValue(ByteString.copyFromUtf8("\0{}")));
-    }
-
-    /** As a node does that finds nothing wrong with it. */
-    private void passOn(int group, Request.Builder request) {
-        Host peer = followers(group).getFirst();
-        Frame frame = Frame.newBuilder()
-                .setCluster(cluster.layout.parameters().getCluster())
-                .setFrom(id(peer))
-                .setSupportedLevel(featureLevel)
-                .addRequests(request.setId(1L << 40).setForwards(1))
-                .build();
-        cluster.wires.inject(peer.port(), leader(group).port(), frame);
-        seconds(1);
     }
 }

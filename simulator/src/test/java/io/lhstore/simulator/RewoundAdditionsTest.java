@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.engine.observe.Backlogs;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -28,12 +27,6 @@ class RewoundAdditionsTest extends SweepScript {
 
     @Test
     void aFormerLeaderThatHasNotHeardOfTheDefinitionPutsThemBack() {
-        assertAFormerLeadersStepNotifies();
-    }
-
-    @KnownIssue(NOTIFIED)
-    void soDoesOneDuringAnUpgrade() {
-        featureLevel = 3;
         assertAFormerLeadersStepNotifies();
     }
 

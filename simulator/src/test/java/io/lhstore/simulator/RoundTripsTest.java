@@ -21,9 +21,9 @@ class RoundTripsTest extends Script {
             IntStream.range(0, 3).mapToObj(bucket -> keyIn(bucket, 3, "k")).toList();
 
     @ParameterizedTest
-    @CsvSource({"1, false, 10, 4, 4", "2, false, 6, 2, 3", "2, true, 8, 3, 4"})
-    void anUpdateAndAReadTake(int level, boolean relay, int update, int read, int snapshotThenRead) {
-        featureLevel = level;
+    @CsvSource({"false, 6, 2, 3", "true, 8, 3, 4"})
+    void anUpdateAndAReadTake(boolean relay, int update, int read, int snapshotThenRead) {
+
         controlNodes = 5;
         start(3, 3);
         if (relay) {

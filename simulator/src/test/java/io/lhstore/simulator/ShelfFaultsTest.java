@@ -11,7 +11,6 @@ import io.lhstore.client.engine.Writes;
 import io.lhstore.client.engine.observe.Backlogs;
 import io.lhstore.client.engine.observe.Feed;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Notices;
@@ -365,23 +364,6 @@ class ShelfFaultsTest extends Script {
         others.release();
         assertThat(await(saved)).isEmpty();
         table.release();
-    }
-
-    @KnownIssue("the dropped notifications")
-    void aBucketAppliesADropAndARedefinitionBeforeAnUpgradeHasEnded() {
-        featureLevel = 3;
-        controlNodes = 3;
-        start(3, 3);
-        define("c");
-        writeRows("row", 12);
-        Hold<PeerMessage> table = dropUnheardByTheFirstBucket();
-        defineUnheard("c");
-        table.release();
-        seconds(3);
-
-        assertThat(listed(Range.ALL, timestamp()))
-                .as("the dropped notifications")
-                .isEmpty();
     }
 
     @Test

@@ -2,7 +2,6 @@ package io.lhstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.SweepTask.Action;
@@ -14,12 +13,6 @@ class SweepRecordTest extends SweepScript {
 
     @Test
     void aSweepIsKnownAfterSevenLaterOnesHaveEnded() {
-        assertTheFirstOfEightIsKnown();
-    }
-
-    @KnownIssue(IS_KNOWN)
-    void soItIsDuringAnUpgrade() {
-        featureLevel = 3;
         assertTheFirstOfEightIsKnown();
     }
 

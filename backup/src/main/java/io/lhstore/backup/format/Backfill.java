@@ -17,11 +17,10 @@ import java.util.List;
  * @param position it had done all below this before the snapshot
  */
 public record Backfill(String observer, String rowPrefix, String columnPrefix, long writtenBefore, long position) {
-    private static final int FEATURE_LEVEL = 4;
 
     /** The jobs are as they were before the snapshot if {@code fresh}, and otherwise as at any later time. */
-    public static List<Backfill> of(List<ClusterJob> jobs, int featureLevel, long snapshot, boolean fresh) {
-        List<Backfill> running = jobs.stream()
+    public static List<Backfill> of(List<ClusterJob> jobs, long snapshot, boolean fresh) {
+        return jobs.stream()
                 .filter(job ->
                         SweepPlans.isRunning(job) || (!fresh && SweepPlans.wasUnderWay(job.getSweep(), snapshot)))
                 .map(ClusterJob::getSweep)
@@ -37,11 +36,6 @@ public record Backfill(String observer, String rowPrefix, String columnPrefix, l
                         plan.getWrittenBefore() == 0 ? snapshot : SweepPlans.bound(plan),
                         fresh ? plan.getPosition() : 0))
                 .toList();
-        if (!running.isEmpty() && featureLevel < FEATURE_LEVEL) {
-            throw new IllegalArgumentException("nothing was backed up, since older nodes would leave out the rest of"
-                    + " the running backfill: wait for its end, or finish upgrading the nodes");
-        }
-        return running;
     }
 
     public boolean reaches(Range part) {

@@ -1,7 +1,6 @@
 package io.lhstore.backup.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -11,24 +10,18 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BackfillTest {
-    @Test
-    void aBackupDuringABackfillIsRefusedWhileOlderNodesWouldLeaveItOut() {
-        assertThat(Backfill.of(backfilling(4).jobs(), 4, 1, true)).hasSize(1);
-        assertThatThrownBy(() -> Backfill.of(backfilling(3).jobs(), 3, 1, true))
-                .hasMessageContaining("finish upgrading");
-    }
 
     @Test
     void oneThatBeganBeforeAnUpgradeCountsUpToItsLease() {
-        ClusterJob.Builder job = backfilling(4).jobs().getFirst().toBuilder().setState(ClusterJob.State.DONE);
+        ClusterJob.Builder job = backfilling().jobs().getFirst().toBuilder().setState(ClusterJob.State.DONE);
         job.getSweepBuilder().setTimestamp(10).setWrittenBefore(10).setLease(30);
 
-        assertThat(Backfill.of(List.of(job.build()), 4, 20, false)).hasSize(1);
-        assertThat(Backfill.of(List.of(job.build()), 4, 30, false)).isEmpty();
+        assertThat(Backfill.of(List.of(job.build()), 20, false)).hasSize(1);
+        assertThat(Backfill.of(List.of(job.build()), 30, false)).isEmpty();
     }
 
-    private static Layout backfilling(int featureLevel) {
-        Table.Builder table = Table.newBuilder().setVersion(1).setBuckets(1).setFeatureLevel(featureLevel);
+    private static Layout backfilling() {
+        Table.Builder table = Table.newBuilder().setVersion(1).setBuckets(1);
         table.getParametersBuilder().setReplicas(1);
         table.addJobsBuilder().getSweepBuilder().getTaskBuilder().setAction(SweepTask.Action.BACKFILL);
         Layout layout = new Layout();

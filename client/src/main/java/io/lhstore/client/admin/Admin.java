@@ -324,35 +324,19 @@ public final class Admin {
         if (bucketBytes != null) {
             change.setBucketBytes(bucketBytes);
         }
-        configure(
-                change,
-                now -> (retention == null || now.getRetentionMillis() == retention.toMillis())
-                        && (bucketBytes == null || now.getBucketBytes() == bucketBytes));
+        record(AdminRequest.newBuilder().setConfigure(change));
         return configuration();
     }
 
     /** Puts off repair and balancing for this long from now. Zero ends that. Drains and removals go on. */
     public void maintenance(Duration time) {
-        configure(
-                AdminRequest.Configure.newBuilder().setMaintenanceMillis(time.toMillis()),
-                now -> now.getMaintenanceMillis() == time.toMillis());
+        record(AdminRequest.newBuilder()
+                .setConfigure(AdminRequest.Configure.newBuilder().setMaintenanceMillis(time.toMillis())));
     }
 
-    private void configure(AdminRequest.Configure.Builder change, Predicate<Parameters> recorded) {
-        record(AdminRequest.newBuilder().setConfigure(change), layout -> recorded.test(layout.parameters()));
-    }
-
-    /** Returns once the order is durable. Until the cluster has feature level 4, only the table shows that. */
-    private void record(AdminRequest.Builder order, Predicate<Layout> recorded) {
-        if (!cluster.order(order).stamped()) {
-            cluster.patiently(() -> {
-                if (!recorded.test(cluster.confirmedLayout())
-                        && !cluster.order(order).stamped()) {
-                    throw new UnavailableException("the control group has not yet recorded the change");
-                }
-                return order;
-            });
-        }
+    /** Returns once the order is durable. */
+    private void record(AdminRequest.Builder order) {
+        cluster.order(order);
         awaitSpread(cluster.confirmedLayout().version());
     }
 
@@ -372,10 +356,7 @@ public final class Admin {
 
     /** Starts to move everything off a live node. {@link #status} shows the progress. */
     public void drain(int id) {
-        change(
-                id,
-                member -> member.getState() == Member.State.DRAINING,
-                AdminRequest.newBuilder().setDrain(id));
+        change(id, AdminRequest.newBuilder().setDrain(id));
     }
 
     /**
@@ -384,10 +365,7 @@ public final class Admin {
      * @throws RefusedException if the node has been removed
      */
     public void undrain(int id) {
-        change(
-                id,
-                member -> member.getState() != Member.State.DRAINING && !member.getLeaving(),
-                AdminRequest.newBuilder().setUndrain(id));
+        change(id, AdminRequest.newBuilder().setUndrain(id));
     }
 
     /**
@@ -413,7 +391,7 @@ public final class Admin {
 
     /** As {@link #remove}, without waiting for the replicas to be rebuilt. */
     public void beginRemoval(int id) {
-        change(id, Member::getLeaving, AdminRequest.newBuilder().setRemove(id));
+        change(id, AdminRequest.newBuilder().setRemove(id));
     }
 
     /** For groups that have lost a majority of their replicas for good. */
@@ -440,12 +418,12 @@ public final class Admin {
                 new SecureRandom());
     }
 
-    private void change(int id, Predicate<Member> recorded, AdminRequest.Builder request) {
+    private void change(int id, AdminRequest.Builder request) {
         Member member = member(cluster.confirmedLayout(), id);
         long began = System.nanoTime();
         while (true) {
             try {
-                record(request, layout -> recorded.test(member(layout, id)));
+                record(request);
                 return;
             } catch (RefusedException e) {
                 // A node that has just stopped counts as alive for a few seconds more.

@@ -7,7 +7,6 @@ import io.lhstore.client.Snapshot;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.admin.survey.Jobs;
-import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.client.driver.ClusterObservers;
 import io.lhstore.client.driver.Driver;
 import io.lhstore.client.driver.Pager;
@@ -15,8 +14,6 @@ import io.lhstore.client.driver.ScanPages;
 import io.lhstore.client.engine.observe.Backlogs;
 import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.request.Operation;
-import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -48,9 +45,6 @@ public final class Copying {
         }
     }
 
-    /** Older nodes misread the files of a backup that a newer one began, and leave notifications out of a restore. */
-    private static final int READING_LEVEL = 4;
-
     private static final int SILENCE_MILLIS = 5000;
     private static final int MOST_TAKE_OVERS = 10;
     private static final int LONGEST_POLL_MILLIS = 250;
@@ -78,50 +72,17 @@ public final class Copying {
         return cluster.survey(Cluster.BRIEF).layout();
     }
 
-    /** Throws a {@link RefusedException} while the cluster has a node that must not take part in the errand. */
+    /** The table by which an errand's nodes are chosen. */
     public Layout layoutFor(Errand errand) {
-        if (errand.hasRestore() && !errand.getRestore().getOnlyCheck()) {
-            return layoutOfLevel(READING_LEVEL);
-        }
-        if (errand.getRestore().getRangesCount() > 0) {
-            // The check before a recovery, after which only the nodes that answer are left.
-            Survey survey = cluster.survey(Cluster.BRIEF);
-            if (survey.infos().stream().anyMatch(info -> info.getMember().getFeatureLevel() < READING_LEVEL)) {
-                throw new RefusedException(FeatureLevel.advice(READING_LEVEL));
-            }
-            return survey.layout();
-        }
-        // A director of level 2 would take a full backup in place of an incremental one.
-        return layoutOfLevel(
-                (errand.getBackup().getSince().isEmpty() ? Operation.ERRAND : Operation.CHANGES).featureLevel());
-    }
-
-    /** It waits for a level that is about to rise. */
-    Layout layoutOfLevel(int level) {
-        Layout hint = layout();
-        return hint.featureLevel() >= level
-                ? hint
-                : cluster.patiently(() -> {
-                    Layout layout = newestLayout();
-                    if (layout.featureLevel() >= level) {
-                        return layout;
-                    }
-                    throw FeatureLevel.isSupportedByAll(level, layout)
-                            ? new UnavailableException("the control group has yet to raise the feature level")
-                            : new RefusedException(FeatureLevel.advice(level));
-                });
+        // After the check before a recovery, only the nodes that answer are left.
+        return errand.getRestore().getOnlyCheck() && errand.getRestore().getRangesCount() > 0
+                ? newestLayout()
+                : layout();
     }
 
     /** The observers that a backup of that snapshot needs, as a bucket's leader knows them. */
     public List<ObserverDefinition> observersAt(long snapshot) {
-        try {
-            return driver.await(engine -> Backlogs.observersAt(engine, snapshot));
-        } catch (RefusedException e) {
-            if (newestLayout().featureLevel() < Operation.DEFINE_OBSERVER.featureLevel()) {
-                return List.of();
-            }
-            throw e;
-        }
+        return driver.await(engine -> Backlogs.observersAt(engine, snapshot));
     }
 
     /** The notifications of one range, with no word from any other. Only those of {@link #observersAt} are whole. */
@@ -135,15 +96,13 @@ public final class Copying {
      */
     public List<ClusterJob> jobsSince(long snapshot, Layout table) {
         try {
-            return table.featureLevel() < READING_LEVEL
-                    ? table.jobs()
-                    : new Jobs(cluster).order(JobOrder.newBuilder().setDuring(snapshot));
+            return new Jobs(cluster).order(JobOrder.newBuilder().setDuring(snapshot));
         } catch (RefusedException | UnavailableException e) {
             return table.jobs();
         }
     }
 
-    /** The caller keeps the timestamp readable. Each entry has its commit, unless a node before 0.4.0 gave it. */
+    /** The caller keeps the timestamp readable. Each entry has its commit. */
     public Pager pages(long timestamp, Scan scan) {
         return ScanPages.dated(driver, timestamp, scan);
     }
@@ -222,12 +181,11 @@ public final class Copying {
                 ? errand.toBuilder().setTimeoutMillis(driver.timeoutMillis()).build()
                 : errand;
         if (errand.hasRestore() && !errand.getRestore().getOnlyCheck()) {
-            // An old cluster is refused for its level, and not for the question that follows.
-            layoutFor(errand);
+
             timed = new Restores(cluster).dated(errand);
         }
         // No director is of an earlier release than one whose files it may find.
-        int level = errand.getResume() ? READING_LEVEL : 0;
+        int level = 0;
         Map<String, String> unfit = new TreeMap<>();
         String silence = "no storage node is up";
         for (int takeOvers = 0; takeOvers < MOST_TAKE_OVERS; takeOvers++) {
@@ -238,9 +196,6 @@ public final class Copying {
                     .orElse(level);
             List<String> nodes = new ArrayList<>(
                     workersOfLevel(layout, level).map(Member::getAddress).toList());
-            if (nodes.isEmpty() && takeOvers == 0 && !workers(layout).isEmpty()) {
-                throw new RefusedException(FeatureLevel.advice(level));
-            }
             nodes.removeAll(unfit.keySet());
             if (nodes.isEmpty()) {
                 break;

@@ -4,8 +4,6 @@ import io.lhstore.client.admin.survey.NodeTrouble;
 import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
-import io.lhstore.protocol.request.Operation;
-import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.RecoveryPlans;
@@ -201,8 +199,7 @@ final class Diagnosis {
         if (leader == 0) {
             leaderless++;
             note(outages, whyNoLeader(group, voters, down, unproven), group);
-        } else if (down.isEmpty() && leadsInVain(group, voters, unproven)) {
-            note(outages, whyNoLeader(group, voters, down, unproven), group);
+
         } else if (Groups.isBucket(group) && sound < majority && voters.stream().anyMatch(this::hasFullDisk)) {
             note(
                     outages,
@@ -217,19 +214,6 @@ final class Diagnosis {
         } else if (tooFew) {
             note(weaknesses, "too few replicas. Add a node if this lasts.", group);
         }
-    }
-
-    /** During an upgrade an emptied replica answers but counts for nothing, and a leader of 0.3.0 does not notice. */
-    private boolean leadsInVain(int group, List<Integer> voters, List<Integer> unproven) {
-        if (supportsConfirmation()) {
-            return false;
-        }
-        List<Integer> emptied =
-                voters.stream().filter(id -> isEmptied(group, id)).toList();
-        List<Integer> doubted = unproven.stream()
-                .filter(id -> !emptied.contains(id) && !isBlank(group, id))
-                .toList();
-        return !emptied.isEmpty() && needsConfirmedTable(voters, emptied, doubted);
     }
 
     /** In a move or a recovery, the replicas know the voters before the table does. Only the newest log can win. */
@@ -404,9 +388,9 @@ final class Diagnosis {
                 .toList();
         List<Integer> doubted =
                 unproven.stream().filter(id -> !blank.contains(id)).toList();
-        if (needsConfirmedTable(voters, emptied, doubted) && down.isEmpty() && !canConfirmTable()) {
+        if (needsConfirmedTable(voters, emptied, doubted) && down.isEmpty() && !leaders.containsKey(Groups.CONTROL)) {
             refillWaits = true;
-            if (group != Groups.CONTROL && supportsConfirmation() && controlMayElect()) {
+            if (group != Groups.CONTROL && controlMayElect()) {
                 return "waiting for the control group to elect a leader.";
             }
             if (emptied.isEmpty()) {
@@ -447,14 +431,6 @@ final class Diagnosis {
 
     private boolean areTooFew(List<Integer> voters) {
         return Groups.areTooFew(voters.size(), layout.parameters().getReplicas());
-    }
-
-    private boolean canConfirmTable() {
-        return leaders.containsKey(Groups.CONTROL) && supportsConfirmation();
-    }
-
-    private boolean supportsConfirmation() {
-        return layout.featureLevel() >= Operation.CONFIRM_TABLE.featureLevel();
     }
 
     /** Whether it has a quorum without an operator, so that no disk need be trusted for its sake. */
@@ -504,7 +480,7 @@ final class Diagnosis {
     private void describe(Status.Node node, List<String> problems) {
         String name = "node " + node.id() + " (" + node.address() + ")";
         NodeInfo answer = survey.answers().infos().get(node.address());
-        if (answer != null && FeatureLevel.of(answer.getMember().getFeatureLevel()) < layout.featureLevel()) {
+        if (answer != null && answer.getMember().getFeatureLevel() < layout.featureLevel()) {
             problems.add(name + " runs " + release(answer.getMember())
                     + ", which is too old for this cluster, so the others ignore it. Upgrade it.");
         } else if (node.up() && !node.trouble().isEmpty()) {

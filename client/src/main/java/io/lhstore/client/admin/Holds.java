@@ -6,7 +6,6 @@ import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.driver.BlockingTransaction;
 import io.lhstore.client.driver.Driver;
 import io.lhstore.client.engine.Orders;
-import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.HoldOrder;
 import io.lhstore.protocol.wire.Request;
@@ -14,7 +13,6 @@ import io.lhstore.protocol.wire.Response;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * Named timestamps that stay readable for a time, with no process alive. Nothing that was overwritten since the oldest
@@ -79,17 +77,15 @@ public final class Holds {
 
     /** Returns false if there was no such hold. */
     public boolean release(String name) {
-        boolean held = list().stream().anyMatch(hold -> hold.name().equals(name));
-        // Even if there is none: a creation whose outcome is unknown may still be on its way.
+
         if (!name.matches(NAME)) {
-            return held;
+            return false;
         }
+        // Even if there is none: a creation whose outcome is unknown may still be on its way.
         Orders.Answer answer = cluster.order(
                 AdminRequest.newBuilder().setHold(HoldOrder.newBuilder().setName(name)));
-        return answer.stamped()
-                ? answer.before().getHoldsList().stream()
-                        .anyMatch(hold -> hold.getName().equals(name))
-                : held;
+        return answer.before().getHoldsList().stream()
+                .anyMatch(hold -> hold.getName().equals(name));
     }
 
     /** The oldest first. */
@@ -114,11 +110,7 @@ public final class Holds {
 
     private List<Hold> order(HoldOrder.Builder order) {
         AdminRequest.Builder request = AdminRequest.newBuilder().setHold(order);
-        // A node of an earlier release would take the order for another.
-        int level = Operation.of(Request.newBuilder().setAdmin(request)).featureLevel();
-        if (driver.await(engine -> CompletableFuture.completedFuture(engine.featureLevel())) < level) {
-            new Copying(driver, cluster).layoutOfLevel(level);
-        }
+
         Response answer = order.getName().isEmpty()
                 ? Driver.join(cluster.ask(null, Request.newBuilder().setAdmin(request)))
                 : cluster.order(request).response();

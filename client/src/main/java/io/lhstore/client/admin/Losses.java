@@ -41,11 +41,6 @@ final class Losses {
 
     private record Copy(int node, NodeInfo.Replica replica) {}
 
-    private static final int FEATURE_LEVEL = 3;
-
-    /** An older node rebuilds the table as it is, with the sweeps and expiry rules whose stop it has missed. */
-    private static final int CONTROL_HOST_LEVEL = 4;
-
     private static final Comparator<Copy> BY_HISTORY = Comparator.comparingLong(
                     (Copy copy) -> copy.replica.getLastTerm())
             .thenComparingLong(copy -> copy.replica.getLastIndex());
@@ -193,22 +188,7 @@ final class Losses {
                 throw new RefusedException(
                         "node " + member.getId() + " answers and has its disk, so it is not lost: leave it out");
             }
-            boolean stays = info != null || !lost.contains(member.getId());
-            if (stays && (info != null ? info.getMember() : member).getFeatureLevel() < FEATURE_LEVEL) {
-                throw new RefusedException("upgrade node " + member.getId() + " first: its release can't recover");
-            }
         }
-        for (LostGroup loss : losses) {
-            NodeInfo host = nodes.get(loss.getHost());
-            if (loss.getGroup() == Groups.CONTROL && host != null && !mayRebuildControl(host)) {
-                throw new RefusedException("upgrade node " + loss.getHost() + " first: it is to rebuild the control"
-                        + " group, and its release would go on with sweeps and expiry rules that were stopped");
-            }
-        }
-    }
-
-    private static boolean mayRebuildControl(NodeInfo info) {
-        return info.getMember().getFeatureLevel() >= CONTROL_HOST_LEVEL;
     }
 
     private List<Integer> silentLost() {
@@ -244,8 +224,7 @@ final class Losses {
             return planned.get();
         }
         Comparator<NodeInfo> preference = group == Groups.CONTROL
-                ? Comparator.comparing((NodeInfo info) -> !mayRebuildControl(info))
-                        .thenComparing(info -> info.getMember().getRole() == Member.Role.ANY)
+                ? Comparator.comparing(info -> info.getMember().getRole() == Member.Role.ANY)
                 : Comparator.comparing(this::isLeaving)
                         .thenComparing(
                                 info -> !emptied.contains(info.getMember().getId()))

@@ -209,7 +209,7 @@ public final class Recovery {
      * more to do about them, it is that one's plan. Empty if no group has lost a majority.
      *
      * @throws UnavailableException if it can't be told, as when another node that is needed is silent
-     * @throws RefusedException if one of the nodes is not lost, or another runs an older release
+     * @throws RefusedException if one of the nodes is not lost
      */
     public Optional<Plan> plan(Collection<Integer> lost) {
         link.pause(SECOND_LOOK_MILLIS);
@@ -325,20 +325,10 @@ public final class Recovery {
                 poll = 0;
                 progress.accept(seen);
             } else if (poll + 1 >= POLLS) {
-                throw standstill(seen, view);
+                throw new UnavailableException(seen + ", and stands still: see `lhstore status`, and run this again");
             }
         }
         return seen;
-    }
-
-    private static UnavailableException standstill(Plan plan, View view) {
-        boolean mayBeTooLong = view.layout().featureLevel() < StrandedList.PAGES_LEVEL
-                && plan.recorded.getStageValue() >= RecoveryPlan.Stage.REBUILDING_VALUE;
-        return new UnavailableException(plan + ", and stands still: see `lhstore status`, and run this again"
-                + (mayBeTooLong
-                        ? ". If every group has a leader, its list of transactions has over " + StrandedList.UNPAGED_MIB
-                                + " MiB: upgrade all nodes to 0.4.0 or later, and it goes on"
-                        : ""));
     }
 
     private static Set<Integer> leaderless(View view) {

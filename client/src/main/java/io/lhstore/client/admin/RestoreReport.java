@@ -2,11 +2,9 @@ package io.lhstore.client.admin;
 
 import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.JobProgress;
-import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.Table;
 import java.util.ArrayList;
@@ -33,21 +31,11 @@ final class RestoreReport {
         if (mark == Table.RestoreMark.PRESENT) {
             problems.add("a restore of 0.2.0 is unfinished, so no key is served. Restore the backup into a new cluster."
                     + " Or have the keys that are here served as they are, with `lhstore restore --abandon`.");
-        } else if (mark == Table.RestoreMark.UNREAD && isUpgraded(survey)) {
+        } else if (mark == Table.RestoreMark.UNREAD) {
             problems.add(
                     "the upgrade is ending: the cluster has yet to make sure that no restore was left unfinished.");
         }
         return problems;
-    }
-
-    private static boolean isUpgraded(Survey survey) {
-        long members = survey.layout().members().stream()
-                .filter(member -> member.getState() != Member.State.REMOVED)
-                .count();
-        return survey.infos().stream()
-                        .filter(info -> info.getMember().getFeatureLevel() >= ReservedRows.RESTORE_MARK_LEVEL)
-                        .count()
-                >= members;
     }
 
     private static String describe(ClusterJob job) {

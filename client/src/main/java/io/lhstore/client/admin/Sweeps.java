@@ -5,7 +5,6 @@ import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.admin.survey.Jobs;
 import io.lhstore.client.engine.Orders;
-import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -38,8 +37,6 @@ public final class Sweeps {
     @SuppressWarnings("ArrayRecordComponent")
     public record Rule(String name, byte[] rowPrefix, byte[] columnPrefix, Duration after, Sweep sweep) {}
 
-    private static final int REPLACING_LEVEL = 4;
-
     private final Cluster cluster;
     private final Jobs jobs;
 
@@ -65,14 +62,16 @@ public final class Sweeps {
         if (problem != null) {
             throw new IllegalArgumentException(problem);
         }
-        Layout layout = upgradedLayout();
-        SweepTask wanted = task.wire.getAction() == SweepTask.Action.BACKFILL ? narrowed(task.wire, layout) : task.wire;
+
+        SweepTask wanted = task.wire.getAction() == SweepTask.Action.BACKFILL
+                ? narrowed(task.wire, cluster.confirmedLayout())
+                : task.wire;
         long command = new SecureRandom().nextLong();
         JobOrder.Builder submit = JobOrder.newBuilder()
                 .setSubmit(ClusterJob.newBuilder()
                         .setCommand(command)
                         .setSweep(SweepPlan.newBuilder().setTask(wanted)));
-        boolean replaces = SweepPlans.isRule(wanted) && layout.featureLevel() >= REPLACING_LEVEL;
+        boolean replaces = SweepPlans.isRule(wanted);
         List<ClusterJob> all = jobs.order(JobOrder.newBuilder());
         Runnable overtaken = jobs.patience();
         while (true) {
@@ -177,12 +176,12 @@ public final class Sweeps {
 
     /** Returns when the rule can delete nothing more, or false at once if there is none of that name. */
     public boolean dropExpiryRule(String name) {
-        List<ClusterJob> listed = all();
+
         // Even if there is none: a rule whose outcome is unknown may still be on its way.
         Orders.Answer answer = cluster.order(
                 AdminRequest.newBuilder().setJob(JobOrder.newBuilder().setDropRule(name)));
         List<ClusterJob> rules = running(
-                answer.stamped() ? answer.before().getJobsList() : listed,
+                answer.before().getJobsList(),
                 task -> SweepPlans.isRule(task) && task.getName().equals(name));
         rules.forEach(this::stop);
         return !rules.isEmpty();
@@ -196,7 +195,7 @@ public final class Sweeps {
     }
 
     private ClusterJob job(long id) {
-        upgradedLayout();
+
         return jobs.order(JobOrder.newBuilder().setId(id)).stream()
                 .filter(job -> job.hasSweep() && job.getId() == id)
                 .findAny()
@@ -204,18 +203,9 @@ public final class Sweeps {
     }
 
     private List<ClusterJob> all() {
-        upgradedLayout();
+
         return jobs.order(JobOrder.newBuilder()).stream()
                 .filter(ClusterJob::hasSweep)
                 .toList();
-    }
-
-    private Layout upgradedLayout() {
-        Layout layout = cluster.confirmedLayout();
-        if (layout.featureLevel() < Operation.JOB.featureLevel()) {
-            throw new RefusedException(
-                    "sweeps need feature level " + Operation.JOB.featureLevel() + ": finish upgrading the nodes");
-        }
-        return layout;
     }
 }

@@ -54,7 +54,6 @@ final class Verifier {
 
     private final Cluster cluster;
     private final long timestamp;
-    private final boolean digests;
     private final LongAdder keys = new LongAdder();
     private final Map<Integer, String> problems = new ConcurrentSkipListMap<>();
     /** Replaced as a whole, never changed. */
@@ -64,7 +63,6 @@ final class Verifier {
         this.cluster = cluster;
         this.timestamp = timestamp;
         this.survey = cluster.survey(Cluster.BRIEF);
-        this.digests = survey.layout().featureLevel() >= 2;
     }
 
     Verification run() {
@@ -79,7 +77,7 @@ final class Verifier {
             }
         };
         Driver.join(CompletableFuture.allOf(Stream.generate(() -> CompletableFuture.runAsync(worker, Threads.BLOCKING))
-                .limit(Math.max(BUCKETS_AT_ONCE, digests ? layout.members().size() : 0))
+                .limit(Math.max(BUCKETS_AT_ONCE, layout.members().size()))
                 .toArray(CompletableFuture<?>[]::new)));
         return new Verification(buckets.size(), keys.sum(), List.copyOf(problems.values()));
     }
@@ -129,17 +127,15 @@ final class Verifier {
             }
             members.add(member);
         }
-        if (digests) {
-            Response leader = Driver.join(cluster.ask(null, scan(from, bucket, 0, true), millis));
-            boolean same = !leader.getDigest().getMalformed()
-                    && ask(members, scan(from, bucket, leader.getAppliedIndex(), true), millis).values().stream()
-                            .map(Driver::join)
-                            .allMatch(page -> page.getDigest().equals(leader.getDigest())
-                                    && page.getResume().equals(leader.getResume()));
-            if (same && leader.hasDigest()) {
-                keys.add(leader.getDigest().getKeys());
-                return leader.getResume();
-            }
+        Response digested = Driver.join(cluster.ask(null, scan(from, bucket, 0, true), millis));
+        boolean same = !digested.getDigest().getMalformed()
+                && ask(members, scan(from, bucket, digested.getAppliedIndex(), true), millis).values().stream()
+                        .map(Driver::join)
+                        .allMatch(page -> page.getDigest().equals(digested.getDigest())
+                                && page.getResume().equals(digested.getResume()));
+        if (same && digested.hasDigest()) {
+            keys.add(digested.getDigest().getKeys());
+            return digested.getResume();
         }
         Response leader = Driver.join(cluster.ask(null, scan(from, bucket, 0, false), millis));
         Map<Integer, CompletableFuture<Response>> replicas =

@@ -25,7 +25,6 @@ import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
-import io.lhstore.protocol.wire.Table;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -104,10 +103,8 @@ public final class ClusterObservers implements Observers {
             change(order, defined -> defined.contains(wanted), known, complaint);
         } catch (RefusedException e) {
             // To repeat a definition takes no admin certificate.
-            Optional<ObserverSet> defined = confirmed();
-            if (!defined.map(ObserverSet::getObserversList)
-                    .orElseGet(this::ofFirstBucket)
-                    .contains(wanted)) {
+            ObserverSet defined = confirmed();
+            if (!defined.getObserversList().contains(wanted)) {
                 throw e;
             }
             await(driver.timeoutMillis(), complaint, () -> allFollow(defined, known));
@@ -130,45 +127,25 @@ public final class ClusterObservers implements Observers {
             Predicate<List<ObserverDefinition>> stands,
             Predicate<List<BucketBacklog>> followed,
             String complaint) {
-        boolean durable = give(order);
-        Optional<ObserverSet> ordered = confirmed();
-        await(driver.timeoutMillis(), complaint, () -> {
-            if (allFollow(ordered, followed)) {
-                return true;
-            } else if (!durable) {
-                give(order);
-                return false;
-            }
-            return confirmed()
-                            .map(ObserverSet::getObserversList)
-                            .filter(stands.negate())
-                            .isPresent()
-                    && allFollow(ordered, survey -> true);
-        });
+        driver.await(engine -> new Orders(engine, driver.timeoutMillis()).give(order, new SecureRandom()));
+        ObserverSet ordered = confirmed();
+        await(
+                driver.timeoutMillis(),
+                complaint,
+                () -> allFollow(ordered, followed)
+                        || (!stands.test(confirmed().getObserversList()) && allFollow(ordered, survey -> true)));
     }
 
     /** A bucket with older definitions may look right, and still have the opposite order before it. */
-    private boolean allFollow(Optional<ObserverSet> ordered, Predicate<List<BucketBacklog>> followed) {
-        long version = ordered.map(ObserverSet::getVersion).orElse(0L);
+    private boolean allFollow(ObserverSet ordered, Predicate<List<BucketBacklog>> followed) {
+
         List<BucketBacklog> survey = survey();
-        return survey.stream().allMatch(bucket -> bucket.getVersion() >= version) && followed.test(survey);
+        return survey.stream().allMatch(bucket -> bucket.getVersion() >= ordered.getVersion()) && followed.test(survey);
     }
 
-    private boolean give(AdminRequest order) {
-        return driver.await(engine -> new Orders(engine, driver.timeoutMillis()).give(order, new SecureRandom()))
-                .stamped();
-    }
-
-    /** Empty until the cluster has feature level 4. */
-    private Optional<ObserverSet> confirmed() {
-        Table table = driver.await(engine -> new Orders(engine, driver.timeoutMillis()).header());
-        return table.getVersion() == 0 ? Optional.empty() : Optional.of(table.getObservers());
-    }
-
-    private List<ObserverDefinition> ofFirstBucket() {
-        return driver.await(engine -> Backlogs.of(engine, 0, 0)).getObserversList().stream()
-                .map(BucketBacklog.Observer::getDefinition)
-                .toList();
+    private ObserverSet confirmed() {
+        return driver.await(engine -> new Orders(engine, driver.timeoutMillis()).header())
+                .getObservers();
     }
 
     @Override
@@ -226,7 +203,9 @@ public final class ClusterObservers implements Observers {
 
     @Override
     public List<Definition> definitions() {
-        return ofFirstBucket().stream().map(ClusterObservers::definition).toList();
+        return driver.await(engine -> Backlogs.of(engine, 0, 0)).getObserversList().stream()
+                .map(observer -> definition(observer.getDefinition()))
+                .toList();
     }
 
     @Override

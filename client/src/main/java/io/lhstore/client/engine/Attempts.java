@@ -76,24 +76,22 @@ final class Attempts {
         } else {
             engine.timers.after(engine.backoff.millis(counted), () -> rested.complete(null));
         }
-        return rested.thenCompose(ready -> turns.acquire(engine.featureLevel(), deadline))
-                .handle((start, refusal) -> {
-                    if (refusal != null) {
-                        end();
-                        throw new CompletionException(
-                                new ConflictException(failure.getMessage() + "; waiting to try again: "
-                                        + Engine.cause(refusal).getMessage()));
-                    }
-                    run();
-                    turns.keepUntil(runningSince + Math.min(HUNG_FACTOR * ranMillis, engine.options.timeoutMillis()));
-                    Txn next = new Txn(engine, this, null);
-                    if (start != 0) {
-                        next.startAt(start);
-                    }
-                    // Others are waiting, so a missing start is fetched while the caller's thread wakes up.
-                    var unused = next.startToRead(List.of(), engine.deadline());
-                    return next;
-                });
+        return rested.thenCompose(ready -> turns.acquire(deadline)).handle((start, refusal) -> {
+            if (refusal != null) {
+                end();
+                throw new CompletionException(new ConflictException(failure.getMessage() + "; waiting to try again: "
+                        + Engine.cause(refusal).getMessage()));
+            }
+            run();
+            turns.keepUntil(runningSince + Math.min(HUNG_FACTOR * ranMillis, engine.options.timeoutMillis()));
+            Txn next = new Txn(engine, this, null);
+            if (start != 0) {
+                next.startAt(start);
+            }
+            // Others are waiting, so a missing start is fetched while the caller's thread wakes up.
+            var unused = next.startToRead(List.of(), engine.deadline());
+            return next;
+        });
     }
 
     void end() {

@@ -9,7 +9,6 @@ import io.lhstore.client.engine.calls.Batch;
 import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.SweepMarks;
-import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -203,9 +203,8 @@ public final class Commit {
 
     /** Locks the first so many keys, and then takes the next step. Gives the result that some step comes to. */
     CompletableFuture<Long> lock(int keys, Runnable next) {
+        room = RoomRequest.of(writes, start);
         // A thin client has asked for itself, before it sent its commit.
-        boolean asks = shared || engine.featureLevel() >= Operation.ASK_ROOM.featureLevel();
-        room = asks ? RoomRequest.of(writes, start) : null;
         if (room == null || shared) {
             sendPrewrites(keys, next);
         } else {
@@ -218,7 +217,7 @@ public final class Commit {
     private void sendPrewrites(int keys, Runnable next) {
         Batch prewrites = new Batch(engine.calls, keys, deadline, this::prewrite, this::judgePrewrite);
         engine.renewals.start(this);
-        early = engine.featureLevel() >= 2 ? askOracle() : null;
+        early = askOracle();
         prewrites.run().whenComplete((locked, failure) -> {
             if (failure != null) {
                 abort(prewrites.sent(), failure);
@@ -230,11 +229,7 @@ public final class Commit {
 
     @SuppressWarnings("FutureReturnValueIgnored")
     void commitPrimary() {
-        if (early != null) {
-            early.whenComplete(this::decideIfHighEnough);
-        } else {
-            takeTimestamp();
-        }
+        Objects.requireNonNull(early).whenComplete(this::decideIfHighEnough);
     }
 
     void renewDeadline() {

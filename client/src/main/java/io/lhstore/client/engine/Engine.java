@@ -17,7 +17,7 @@ import io.lhstore.client.engine.calls.Router;
 import io.lhstore.client.engine.calls.Tally;
 import io.lhstore.client.engine.calls.Timers;
 import io.lhstore.client.engine.calls.Transport;
-import io.lhstore.protocol.request.Operation;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
@@ -54,7 +54,6 @@ public final class Engine {
 
     private final Peers peers;
     private final Router router;
-    private boolean onNode;
 
     public Engine(KnownCluster cluster, Options options, long seed, Transport transport) {
         Random random = new Random(seed);
@@ -62,7 +61,7 @@ public final class Engine {
         this.backoff = new Backoff(random);
         this.peers = new Peers(timers, transport, tally);
         this.router = new Router(cluster, peers, options, tally, random.nextInt(1_000_003));
-        this.calls = new Calls(timers, peers, router, backoff, tally, this::maySend);
+        this.calls = new Calls(timers, peers, router, backoff, tally);
         this.oracle = new Oracle(timers, calls, cluster);
         this.busyNodes = new BusyNodes(timers, random, router::leaderOf, tally);
         this.renewals = new Renewals(timers, calls, busyNodes);
@@ -193,9 +192,9 @@ public final class Engine {
         return router.knownAddresses();
     }
 
-    /** The cluster's feature level, as of the last answer. It is 1 before the first. */
+    /** The cluster's feature level, as of the last answer.  */
     public int featureLevel() {
-        return router.featureLevel();
+        return Math.max(FeatureLevel.OLDEST, router.recordedLevel());
     }
 
     /** Whether a timestamp without its generation can be taken for one of this history. A hold vouches for its own. */
@@ -267,12 +266,6 @@ public final class Engine {
     /** For an engine that runs on a node. */
     public void leaveRoutingTo(String address) {
         router.leaveTo(peers.at(address));
-        onNode = true;
-    }
-
-    /** Whether it can't reach a node that would mistake it. An engine's own node refuses what comes too early. */
-    boolean maySend(Operation operation) {
-        return onNode || featureLevel() >= operation.featureLevel();
     }
 
     /** The table as far as this client has fetched it. */

@@ -2,7 +2,6 @@ package io.lhstore.client.engine;
 
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.UnavailableException;
-import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Moment;
 import io.lhstore.protocol.wire.Request;
@@ -15,12 +14,7 @@ import java.util.random.RandomGenerator;
 /** Gives the control group orders that take effect at most once, never after a later one about the same thing, and never once their time is up. */
 public final class Orders {
     /** Between the {@linkplain #header header} {@code before} and this order, no other was about that thing. */
-    public record Answer(Response response, Table before) {
-        /** An order has no stamp until the cluster has feature level 4. Its OK may then come before it is durable. */
-        public boolean stamped() {
-            return before.getVersion() != 0;
-        }
-    }
+    public record Answer(Response response, Table before) {}
 
     private final Engine engine;
     private final long deadline;
@@ -36,7 +30,7 @@ public final class Orders {
         return give(order, random.nextLong() | 1);
     }
 
-    /** The confirmed table without members and placements, or an empty one until the cluster has feature level 4. */
+    /** The confirmed table without members and placements. */
     public CompletableFuture<Table> header() {
         return confirmed().thenApply(Response::getTable);
     }
@@ -46,26 +40,18 @@ public final class Orders {
                 .setSince(Long.MAX_VALUE)
                 .setPage(0)
                 .setConfirmed(true);
-        return engine.call(Request.newBuilder().setFetchTable(fetch), deadline)
-                .exceptionallyCompose(failure -> Engine.cause(failure) instanceof RefusedException
-                        ? CompletableFuture.completedFuture(Response.getDefaultInstance())
-                        : CompletableFuture.failedFuture(failure))
-                .thenApply(answer -> answer.getTable().getFeatureLevel() >= Operation.CONFIRM_TABLE.featureLevel()
-                        ? answer
-                        : Response.getDefaultInstance());
+        return engine.call(Request.newBuilder().setFetchTable(fetch), deadline);
     }
 
     private CompletableFuture<Answer> give(AdminRequest order, long id) {
         return confirmed().thenCompose(header -> {
             Table table = header.getTable();
             AdminRequest.Builder sent = order.toBuilder();
-            if (table.getVersion() != 0) {
-                Moment then = header.getMoment();
-                sent.setStamp(Stamp.newBuilder()
-                        .setId(id)
-                        .setSeen(table.getVersion())
-                        .setUntil(then.toBuilder().setMillis(then.getMillis() + deadline - engine.timers.now())));
-            }
+            Moment then = header.getMoment();
+            sent.setStamp(Stamp.newBuilder()
+                    .setId(id)
+                    .setSeen(table.getVersion())
+                    .setUntil(then.toBuilder().setMillis(then.getMillis() + deadline - engine.timers.now())));
             return engine.call(Request.newBuilder().setAdmin(sent), deadline)
                     .thenCompose(response -> switch (response.getCode()) {
                         case OK -> CompletableFuture.completedFuture(new Answer(response, table));

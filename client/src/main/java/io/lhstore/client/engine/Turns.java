@@ -7,7 +7,6 @@ import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Notices;
-import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
@@ -29,8 +28,6 @@ import java.util.concurrent.CompletableFuture;
  * turns as it does its locks, so only a dead or hung holder loses one.
  */
 public final class Turns {
-    /** With more keys than this, the first turn would expire before the last was taken. */
-    private static final int MOST_KEYS_UNRENEWED = 16;
 
     /** How long it first keeps others waiting while it waits for a younger holder. It doubles, lest it starve. */
     private static final int PATIENCE_MILLIS = 1000;
@@ -69,12 +66,12 @@ public final class Turns {
         if (ticket == 0) {
             ticket = start;
         }
-        return wanted.size() < mostKeys() && wanted.add(key);
+        return wanted.size() < Limits.TURNS && wanted.add(key);
     }
 
     /** For one that can't afford to find its hot keys one attempt at a time. Returns whether any is new. */
     boolean wantAll(Collection<ByteString> keys, long start) {
-        if (keys.size() > mostKeys()) {
+        if (keys.size() > Limits.TURNS) {
             return false;
         }
         List<ByteString> own =
@@ -90,10 +87,6 @@ public final class Turns {
         return any;
     }
 
-    private int mostKeys() {
-        return engine.maySend(Operation.RENEW_TURN) ? Limits.TURNS : MOST_KEYS_UNRENEWED;
-    }
-
     /** What a prewrite of this key shows. */
     long ticketFor(ByteString key) {
         return held.containsKey(key) ? ticket : 0;
@@ -105,25 +98,23 @@ public final class Turns {
     }
 
     /** Gives the start timestamp that came with the last turn, or 0. One from an earlier turn would be too old. */
-    public CompletableFuture<Long> acquire(int featureLevel, long deadline) {
+    public CompletableFuture<Long> acquire(long deadline) {
         Runnable waited = engine.restraint.waiting();
         keepUntil(deadline);
-        CompletableFuture<Long> all = featureLevel >= Operation.RENEW_TURN.featureLevel() && wanted.size() > 1
-                ? gather(wanted.first(), PATIENCE_MILLIS, deadline)
-                : takeInKeyOrder(deadline);
+        CompletableFuture<Long> all =
+                wanted.size() > 1 ? gather(wanted.first(), PATIENCE_MILLIS, deadline) : takeOnly(deadline);
         return all.whenComplete((start, failure) -> waited.run());
     }
 
-    /** For one key, or for leaders that know neither yielding nor renewal. The order rules out deadlock. */
-    private CompletableFuture<Long> takeInKeyOrder(long deadline) {
-        CompletableFuture<Long> all = CompletableFuture.completedFuture(0L);
-        for (ByteString key : wanted) {
-            all = all.thenCompose(previous -> await(key, deadline)).thenApply(granted -> {
-                hold(key, granted);
-                return granted.getCode() == Response.Code.OK ? granted.getTimestamp() : 0;
-            });
+    private CompletableFuture<Long> takeOnly(long deadline) {
+        if (wanted.isEmpty()) {
+            return CompletableFuture.completedFuture(0L);
         }
-        return all;
+        ByteString key = wanted.first();
+        return await(key, deadline).thenApply(granted -> {
+            hold(key, granted);
+            return granted.getCode() == Response.Code.OK ? granted.getTimestamp() : 0;
+        });
     }
 
     private CompletableFuture<Long> gather(ByteString first, long patience, long deadline) {
@@ -235,11 +226,9 @@ public final class Turns {
     }
 
     public void renewAll() {
-        if (engine.maySend(Operation.RENEW_TURN)) {
-            Request.Renew renew = Request.Renew.newBuilder().setTurn(true).build();
-            held.keySet()
-                    .forEach(key -> engine.calls.post(Calls.request(key, ticket).setRenew(renew), true));
-        }
+        Request.Renew renew = Request.Renew.newBuilder().setTurn(true).build();
+        held.keySet()
+                .forEach(key -> engine.calls.post(Calls.request(key, ticket).setRenew(renew), true));
     }
 
     /** Gives up the keys that this attempt turns out not to write. */

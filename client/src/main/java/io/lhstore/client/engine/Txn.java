@@ -87,7 +87,7 @@ public final class Txn {
 
     /** Like {@link #start}, for a transaction that is about to read. */
     CompletableFuture<Long> startToRead(List<ByteString> keys, long deadline) {
-        if (start == null && engine.featureLevel() >= 2) {
+        if (start == null) {
             preview = new CompletableFuture<>();
         }
         return start(keys, deadline);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -32,11 +33,16 @@ class DiagnosisTest {
 
     DiagnosisTest() {
         Table.Builder table = Table.newBuilder()
+                .setRestoreMark(Table.RestoreMark.ABSENT)
                 .setVersion(1)
                 .setBuckets(1)
                 .setParameters(Parameters.newBuilder().setCluster(7).setReplicas(3));
         for (int id = 1; id <= 5; id++) {
-            Member member = Member.newBuilder().setId(id).setAddress("n" + id).build();
+            Member member = Member.newBuilder()
+                    .setId(id)
+                    .setAddress("n" + id)
+                    .setFeatureLevel(FeatureLevel.SUPPORTED)
+                    .build();
             table.addMembers(member);
             nodes.put(id, NodeInfo.newBuilder().setCluster(7).setMember(member));
         }
@@ -358,15 +364,6 @@ class DiagnosisTest {
                 .singleElement()
                 .asString()
                 .contains("node trust 4");
-    }
-
-    @Test
-    void aLeaderOfAnOlderReleaseThatCannotCommitIsNotSaidToCatchUp() {
-        nodes.get(3).addReplicas(replica(true, 9, 3, 4, 5));
-        nodes.get(4).addReplicas(replica(false, 9, 3, 4, 5));
-        nodes.get(5).setRefilling(true).addEmptied(0).addReplicas(replica(false, 9, 3, 4, 5));
-
-        assertThat(status().problems().get(0)).startsWith("bucket 0").contains("node trust 4");
     }
 
     @Test

@@ -1,9 +1,7 @@
 package io.lhstore.client.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lhstore.client.RefusedException;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Layout;
@@ -107,49 +105,6 @@ class LossesTest {
         bucket.setConfigIndex(9);
         assertThat(new Losses(new Recovery.View(layout(table), lagging), List.of(1, 2), before).obstacle())
                 .contains("node 5 has yet to get the newest table");
-    }
-
-    @Test
-    void anUpgradedNodeRebuildsTheControlGroup() {
-        for (Member.Role role : List.of(Member.Role.ANY, Member.Role.CONTROL)) {
-            NodeInfo.Builder old = notUpgraded(4);
-            old.getMemberBuilder().setRole(role);
-            assertThat(losses(withLostControl(), old, blank(5)).plan(9).getGroupsList())
-                    .filteredOn(loss -> loss.getGroup() == Groups.CONTROL)
-                    .map(LostGroup::getHost)
-                    .containsExactly(5);
-        }
-    }
-
-    @Test
-    void withoutOneItIsRefused() {
-        assertThatThrownBy(() -> losses(withLostControl(), notUpgraded(4), notUpgraded(5))
-                        .plan(9))
-                .isInstanceOf(RefusedException.class)
-                .hasMessageStartingWith("upgrade node 4 first");
-    }
-
-    @Test
-    void aBucketNeedsNone() {
-        Table.Builder table = table().setFeatureLevel(3);
-        place(table, 0, 0);
-        NodeInfo.Builder leader = notUpgraded(4).addLeads(Groups.ORACLE).addLeads(Groups.CONTROL);
-        assertThat(losses(table, leader, notUpgraded(5)).plan(9).getGroupsList())
-                .map(LostGroup::getGroup)
-                .containsExactly(0);
-    }
-
-    private static Table.Builder withLostControl() {
-        Table.Builder table = table().setFeatureLevel(3);
-        table.getPlacementsBuilder(1).clearReplicas().addAllReplicas(List.of(1, 2, 3));
-        place(table, 0, 0);
-        return table;
-    }
-
-    private static NodeInfo.Builder notUpgraded(int node) {
-        NodeInfo.Builder info = blank(node).clearLeads();
-        info.getMemberBuilder().setFeatureLevel(3);
-        return info;
     }
 
     /** Nodes 1 to 3 are lost, and held every bucket. */

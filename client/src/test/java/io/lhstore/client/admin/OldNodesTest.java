@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Store;
-import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.ErrandState;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Member;
@@ -30,12 +29,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stand-ins of several feature levels, which answer OK to all that they are asked. */
 class OldNodesTest {
@@ -45,9 +41,6 @@ class OldNodesTest {
     private final EventLoopGroup loop = Transport.newLoops(1, "stand-in");
     /** The level of the node that got each administrative request. */
     private final List<Integer> ordered = new CopyOnWriteArrayList<>();
-
-    /** So many requests for a confirmed table are yet to be refused, as by a node that has not heard of the level. */
-    private final AtomicInteger refusals = new AtomicInteger();
 
     private volatile Table table = Table.getDefaultInstance();
 
@@ -69,16 +62,11 @@ class OldNodesTest {
     }
 
     @Test
-    void aClusterFromBeforeObserversHasNoneToBackUp() {
-        try (Store store = cluster(1)) {
-            assertThat(store.admin().copying().observersAt(2)).isEmpty();
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void aRestoreIsRefusedBeforeAnyNodeHearsOfIt(int old) {
-        try (Store store = cluster(old, 4)) {
+    void anOrderReachesNoNodeThatIsTooOld() {
+        try (Store store = cluster(3)) {
+            assertThatThrownBy(() -> store.admin().holds().keepDeletions("h", 2, Duration.ofHours(1)))
+                    .isInstanceOf(RefusedException.class)
+                    .hasMessageContaining(ADVICE);
             assertThatThrownBy(() -> store.admin().backups().restore(PLACE))
                     .isInstanceOf(RefusedException.class)
                     .hasMessageContaining(ADVICE);
@@ -87,52 +75,12 @@ class OldNodesTest {
     }
 
     @Test
-    void aRefillThatWouldBeRefusedIsRefusedBeforeTheRecovery() {
-        try (Store store = cluster(3, 4)) {
-            assertThatThrownBy(() -> store.admin().backups().checkRefill(PLACE, List.of(Range.ALL)))
-                    .isInstanceOf(RefusedException.class)
-                    .hasMessageContaining(ADVICE);
-        }
-    }
-
-    @Test
-    void aHoldOfDeletionsReachesNoNodeThatWouldHoldEverything() {
-        try (Store store = cluster(2)) {
-            assertThatThrownBy(() -> store.admin().holds().keepDeletions("h", 2, Duration.ofHours(1)))
-                    .isInstanceOf(RefusedException.class)
-                    .hasMessageContaining(ADVICE);
-            assertThat(ordered).isEmpty();
-        }
-    }
-
-    @Test
     void onlyTheNewestNodesDirectABackup() {
-        try (Store store = cluster(2, 3, 4)) {
+        try (Store store = cluster(4, 4, 5)) {
             for (int i = 0; i < 20; i++) {
                 store.admin().backups().resuming(i % 2 == 0).save(PLACE);
             }
-            assertThat(ordered).containsOnly(4);
-        }
-    }
-
-    @Test
-    void noOlderNodeResumesABackup() {
-        try (Store store = cluster(3, 3)) {
-            assertThatThrownBy(() -> store.admin().backups().resuming(true).save(PLACE))
-                    .isInstanceOf(RefusedException.class)
-                    .hasMessageContaining(ADVICE);
-            assertThat(ordered).isEmpty();
-            store.admin().backups().save(PLACE);
-            assertThat(ordered).containsOnly(3);
-        }
-    }
-
-    @Test
-    void aNodeThatHasYetToHearOfTheLevelIsAskedAgain() {
-        refusals.set(3);
-        try (Store store = cluster(4)) {
-            assertThat(store.admin().copying().confirmedLayout().featureLevel()).isEqualTo(4);
-            assertThat(refusals).hasValue(-1);
+            assertThat(ordered).containsOnly(5);
         }
     }
 
@@ -163,13 +111,13 @@ class OldNodesTest {
                 .setSupportedLevel(self.getFeatureLevel())
                 .setClusterLevel(table.getFeatureLevel());
         for (Request request : frame.getRequestsList()) {
-            if (request.hasAdmin()) {
+            if (request.getAdmin().hasErrand()
+                    || !request.getAdmin().getHold().getName().isEmpty()) {
                 ordered.add(self.getFeatureLevel());
             }
-            boolean refused = request.getFetchTable().getConfirmed() && refusals.getAndDecrement() > 0;
+
             reply.addResponses(Response.newBuilder()
                     .setId(request.getId())
-                    .setCode(refused ? Response.Code.UNSUPPORTED : Response.Code.OK)
                     .setTable(table)
                     .setErrand(ErrandState.newBuilder().setDone(true))
                     .setInfo(NodeInfo.newBuilder()

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.Key;
 import io.lhstore.client.Store;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
@@ -121,7 +122,7 @@ class VerifierTest {
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, Frame frame) {
-            Frame.Builder reply = Frame.newBuilder().setFrom(id);
+            Frame.Builder reply = Frame.newBuilder().setFrom(id).setSupportedLevel(FeatureLevel.SUPPORTED);
             frame.getRequestsList().forEach(request -> reply.addResponses(answer(id, request)));
             var unused = context.writeAndFlush(reply.build());
         }

@@ -27,18 +27,18 @@ class CommitTest {
     private CompletableFuture<Long> lockBoth() {
         CompletableFuture<Long> commit = txn.commit(writes("a", "bb"));
         script.issueTimestamps();
-        script.accept("1 prewrite a", "1 prewrite bb");
+        script.expectPrewrites("1 prewrite a", "1 prewrite bb").forEach(script::grant);
         return commit;
     }
 
     @Test
-    void theCommitTimestampFollowsEveryLockAndSecondariesFollowThePrimary() {
+    void aCommitTimestampAboveALateReadFollowsEveryLockAndSecondariesFollowThePrimary() {
         CompletableFuture<Long> commit = txn.commit(writes("a", "bb"));
         script.issueTimestamps();
-        List<Sent> prewrites = script.expect("1 prewrite a", "1 prewrite bb");
-        script.answer(prewrites.get(0), Code.OK);
+        List<Sent> prewrites = script.expectPrewrites("1 prewrite a", "1 prewrite bb");
+        script.answer(prewrites.get(0), Response.newBuilder().setTimestamp(script.lastTimestamp()));
         script.expect();
-        script.answer(prewrites.get(1), Code.OK);
+        script.grant(prewrites.get(1));
         long timestamp = script.issueTimestamps();
         Sent primary = script.expectOne("1 commit a");
         script.pass(10);
@@ -56,7 +56,9 @@ class CommitTest {
         CompletableFuture<Long> commit = txn.commit(writes("a", "bb", "cc"));
         script.issueTimestamps();
         script.answer(
-                script.expect("1 prewrite bb", "1 prewrite a", "1 prewrite cc").get(0), Code.CONFLICT);
+                script.expectPrewrites("1 prewrite bb", "1 prewrite a", "1 prewrite cc")
+                        .get(0),
+                Code.CONFLICT);
         assertThat(failureOf(commit)).isInstanceOf(ConflictException.class).hasMessageContaining("bb");
         script.expect("1 rollback a", "1 rollback cc");
     }
@@ -64,7 +66,7 @@ class CommitTest {
     @Test
     void aLostCommitReplyEndsUnknownWithNothingRolledBackOrRerun() {
         CompletableFuture<Long> commit = lockBoth();
-        long timestamp = script.issueTimestamps();
+        long timestamp = script.lastTimestamp();
         script.pass(31_000);
         assertThat(script.sent())
                 .map(Sent::toString)
@@ -111,7 +113,6 @@ class CommitTest {
     @EnumSource(names = {"TOO_OLD", "INVALID", "CONFLICT"})
     void noOtherAnswerFromThePrimaryCountsAsARollback(Code code) {
         CompletableFuture<Long> commit = lockBoth();
-        script.issueTimestamps();
         script.answer(script.expectOne("1 commit a"), code);
         script.pass(1000);
         script.expect();
@@ -121,7 +122,6 @@ class CommitTest {
     @Test
     void aPrimaryThatWasRolledBackTakesTheSecondariesWithIt() {
         CompletableFuture<Long> commit = lockBoth();
-        script.issueTimestamps();
         script.answer(script.expectOne("1 commit a"), Code.ROLLED_BACK);
         script.expect("1 rollback a", "1 rollback bb");
         assertThat(failureOf(commit)).isInstanceOf(ConflictException.class);
@@ -131,7 +131,7 @@ class CommitTest {
     void aSlowCommitRenewsItsPrimary() {
         var unused = txn.commit(writes("a", "bb"));
         script.issueTimestamps();
-        script.expect("1 prewrite a", "1 prewrite bb");
+        script.expectPrewrites("1 prewrite a", "1 prewrite bb");
         for (int i = 0; i < 3; i++) {
             script.pass(300);
             script.sent().stream()
@@ -147,8 +147,8 @@ class CommitTest {
     void aDeadTransactionSendsNothingMore() {
         CompletableFuture<Long> death = Mishaps.dieAt(txn, writes("a", "bb"), CommitStage.PRIMARY_COMMITTED);
         script.issueTimestamps();
-        script.accept("1 prewrite a", "1 prewrite bb");
-        long timestamp = script.issueTimestamps();
+        script.expectPrewrites("1 prewrite a", "1 prewrite bb").forEach(script::grant);
+        long timestamp = script.lastTimestamp();
         script.accept("1 commit a");
         txn.close();
         script.pass(5000);
@@ -161,11 +161,15 @@ class CommitTest {
         var unused = txn.commit(
                 writes(IntStream.range(0, 5000).mapToObj(String::valueOf).toArray(String[]::new)));
         script.issueTimestamps();
-        List<Sent> window = script.sent();
+        List<Sent> window = script.sent().stream()
+                .filter(sent -> !sent.request().hasTimestamps())
+                .toList();
         assertThat(window).hasSize(1024);
         script.answer(window.get(0), Code.CONFLICT);
-        assertThat(script.sent())
-                .allMatch(sent -> sent.request().hasRollback())
+        List<Sent> rollbacks = script.sent();
+        assertThat(rollbacks).allMatch(sent -> sent.request().hasRollback());
+        // The first gives up the room that it had asked for.
+        assertThat(rollbacks.subList(1, rollbacks.size()))
                 .map(sent -> sent.request().getKey())
                 .isEqualTo(window.stream().map(sent -> sent.request().getKey()).toList());
     }
@@ -173,7 +177,6 @@ class CommitTest {
     @Test
     void closingWaitsForADecisionAndItsSecondaries() {
         CompletableFuture<Long> commit = lockBoth();
-        script.issueTimestamps();
         Sent primary = script.expectOne("1 commit a");
         CompletableFuture<Void> closed = script.engine.close();
         script.answer(primary, Code.OK);
@@ -188,8 +191,11 @@ class CommitTest {
 
     @Test
     void closingRollsBackACommitThatIsStillLocking() {
-        CompletableFuture<Long> commit = lockBoth();
-        script.expect("2 timestamps 1");
+        CompletableFuture<Long> commit = txn.commit(writes("a", "bb"));
+        script.issueTimestamps();
+        script.expect("1 prewrite a", "1 prewrite bb", "2 timestamps 1")
+                .subList(0, 2)
+                .forEach(script::grant);
         CompletableFuture<Void> closed = script.engine.close();
         script.accept("1 rollback a", "1 rollback bb");
         script.expect();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.lhstore.client.engine.Script.Sent;
 import io.lhstore.client.engine.observe.Feed;
-import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -55,7 +54,7 @@ class FeedTurnsTest {
     }
 
     private void start(int concurrency) {
-        script.supportedLevel = Operation.TAKE_WORK.featureLevel();
+
         script.pass(100);
         new Feed(script.engine, "slow", 1, concurrency, notice -> {
                     suppliers.add((int) notice.byteAt(0));

@@ -8,7 +8,6 @@ import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.Script.Sent;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.protocol.Limits;
-import io.lhstore.protocol.wire.Response.Code;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,16 +22,16 @@ class LargeCommitsTest {
     @Test
     void theyGoInOrderAsRoomComesFreeAndSmallOnesPass() {
         start("a", "b", "c", "d");
-        List<Sent> first = script.expect("1 prewrite a", "1 prewrite b");
+        List<Sent> first = script.expect("1 prewrite a", "1 prewrite b", "2 timestamps 2");
+        script.issue(first.get(2));
 
         var unused = script.engine.begin().commit(Script.writes("small"));
         script.issueTimestamps();
-        script.expect("1 prewrite small");
+        script.expectPrewrites("1 prewrite small");
 
-        script.answer(first.get(1), Code.OK);
-        script.issueTimestamps();
+        script.grant(first.get(1));
         script.accept("1 commit b");
-        script.expect("1 prewrite c");
+        script.expectPrewrites("1 prewrite c");
     }
 
     @Test
@@ -75,7 +74,7 @@ class LargeCommitsTest {
     @Test
     void oneThatWaitsFailsWhenTheStoreCloses() {
         CompletableFuture<Long> last = start("a", "b", "c").get(2);
-        script.expect("1 prewrite a", "1 prewrite b");
+        script.expect("1 prewrite a", "1 prewrite b", "2 timestamps 2");
         var unused = script.engine.close();
         assertThat(failureOf(last)).hasMessageContaining("closed");
     }

@@ -74,7 +74,7 @@ class LinksTest {
         writes.put(key(row), ByteString.copyFrom(new byte[VALUE_BYTES]));
         var unused = script.engine.begin().commit(writes);
         script.issueTimestamps();
-        script.expectOne("1 prewrite " + row);
+        script.expectPrewrites("1 prewrite " + row);
         script.backlogBytes += VALUE_BYTES;
     }
 
@@ -108,7 +108,7 @@ class LinksTest {
     void renewalsThatGetNoAnswerTryEveryReplicaBeforeTheLockExpires() {
         var unused = script.engine.begin().commit(writes("a", "bb"));
         script.issueTimestamps();
-        script.answer(script.expect("1 prewrite a", "1 prewrite bb").get(0), Code.OK);
+        script.answer(script.expectPrewrites("1 prewrite a", "1 prewrite bb").get(0), Code.OK);
         script.pass(1200);
         assertThat(renewals()).map(Sent::node).contains(1, 2, 3);
     }

@@ -33,7 +33,7 @@ class RerunTest {
         Txn txn = script.engine.beginRerunnable();
         CompletableFuture<Long> commit = txn.commit(writes("a", "hot"));
         long ticket = script.issueTimestamps();
-        script.answer(script.expect("1 prewrite hot", "1 prewrite a").get(0), Code.CONFLICT);
+        script.answer(script.expectPrewrites("1 prewrite hot", "1 prewrite a").get(0), Code.CONFLICT);
         CompletableFuture<Txn> next = txn.rerun(failureOf(commit));
         Sent turn = script.expect("1 turn hot", "1 rollback a").get(0);
         assertThat(turn.request().getTimestamp()).isEqualTo(ticket);
@@ -42,7 +42,8 @@ class RerunTest {
         script.answer(turn, Code.OK);
         long start = script.issueTimestamps();
         next.join().commit(writes("a", "hot"));
-        Sent prewrite = script.expect("1 prewrite hot", "1 prewrite a").get(0);
+        Sent prewrite = script.expect("1 prewrite hot", "1 prewrite a", "2 timestamps 1")
+                .get(0);
         assertThat(prewrite.request().getTimestamp()).isEqualTo(start);
         assertThat(prewrite.request().getPrewrite().getTurn()).isEqualTo(ticket);
         assertThat(prewrite.request().getPrewrite().getPrimary()).isEqualTo(key("hot"));
@@ -64,10 +65,11 @@ class RerunTest {
                 script.expectOne("1 turn hot"),
                 Response.newBuilder().setTimestamp(77).setGrant(7));
         next.join().commit(writes("hot"));
-        Sent prewrite = script.expectOne("1 prewrite hot");
+        List<Sent> sent = script.expect("1 prewrite hot", "2 timestamps 2");
+        Sent prewrite = sent.get(0);
         assertThat(prewrite.request().getTimestamp()).isEqualTo(77);
-        script.answer(prewrite, Code.OK);
-        long commit = script.issue(script.expectOne("2 timestamps 2"));
+        script.grant(prewrite);
+        long commit = script.issue(sent.get(1));
         assertThat(script.expectOne("1 commit hot").request().getCommit().getSpare())
                 .isEqualTo(commit + 1);
     }
@@ -78,7 +80,7 @@ class RerunTest {
         script.accept("1 turn hot");
         script.issueTimestamps();
         next.join().commit(writes("other"));
-        script.expect("1 release hot", "1 prewrite other");
+        script.expectPrewrites("1 release hot", "1 prewrite other");
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.lhstore.client.engine.calls.KnownCluster;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.client.engine.calls.Transport;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Placement;
@@ -25,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * An engine, with the test in the part of three nodes that hold one bucket, led by node 1, and the oracle, led by node
- * 2. Nodes answer pings and table fetches by themselves unless they are paused.
+ * 2. Nodes answer pings, table fetches and requests for room by themselves unless they are paused.
  */
 public final class Script implements Transport {
     public record Sent(int node, Request request) {
@@ -57,7 +58,7 @@ public final class Script implements Transport {
     public Table table = firstTable();
     int buckets = 1;
     public long cluster = 7;
-    int supportedLevel;
+
     long now;
     /** What the bucket's leader asks of new transactions. */
     public int startDelayMillis;
@@ -129,7 +130,7 @@ public final class Script implements Transport {
             if (sent.request.hasFetchTable()) {
                 askedForTable.add(sent.node);
             }
-            if (!ping && !sent.request.hasFetchTable()) {
+            if (!ping && !sent.request.hasFetchTable() && !sent.request.hasAskRoom()) {
                 unread.add(sent);
             } else if (!paused.contains(sent.node)) {
                 answer(sent, Response.newBuilder().setTable(table));
@@ -185,7 +186,7 @@ public final class Script implements Transport {
                 Frame.newBuilder()
                         .setCluster(cluster)
                         .setFrom(sent.node)
-                        .setSupportedLevel(supportedLevel)
+                        .setSupportedLevel(FeatureLevel.SUPPORTED)
                         .setBuckets(buckets)
                         .setTableVersion(table.getVersion())
                         .setStartDelayMillis(sent.node == 1 ? startDelayMillis : 0)
@@ -196,6 +197,24 @@ public final class Script implements Transport {
     /** Expects exactly these, and answers OK to each. */
     public void accept(String... lines) {
         expect(lines).forEach(sent -> answer(sent, Response.Code.OK));
+    }
+
+    /** Expects exactly these prewrites, and gives the commit timestamp that is asked for beside them. */
+    public List<Sent> expectPrewrites(String... lines) {
+        List<String> all = new ArrayList<>(List.of(lines));
+        all.add("2 timestamps 1");
+        List<Sent> sent = expect(all.toArray(String[]::new));
+        issue(sent.get(lines.length));
+        return sent.subList(0, lines.length);
+    }
+
+    /** Grants the lock on a key that nobody has read. */
+    public void grant(Sent prewrite) {
+        answer(prewrite, Response.newBuilder().setTimestamp(1));
+    }
+
+    public long lastTimestamp() {
+        return timestamp - 1;
     }
 
     /** Expects a request for one timestamp, and returns the one that it gave. */

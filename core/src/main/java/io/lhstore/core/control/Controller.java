@@ -25,7 +25,6 @@ import io.lhstore.core.oracle.Pins;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Groups;
-import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -51,8 +50,6 @@ public final class Controller {
 
     /** The oracle's leader says so at least once in this many reports. */
     private static final int ORACLE_REPORTS = 30;
-
-    private static final int DATED_LEVEL = 4;
 
     private final Layout layout;
     private final Settings settings;
@@ -126,7 +123,7 @@ public final class Controller {
     /** A report with id 0 and an unknown address is from a new node, which will find its id in the table. */
     public void onReport(Report report, long nowMillis) {
         advanceClock(nowMillis);
-        boolean tooOld = FeatureLevel.of(report.getMember().getFeatureLevel()) < layout.featureLevel();
+        boolean tooOld = report.getMember().getFeatureLevel() < layout.featureLevel();
         if (!tooOld && roster.hear(report, now)) {
             slowNodes.hear(roster.get(report.getMember().getId()), report.getVitals());
             collectable.hear(report);
@@ -205,10 +202,8 @@ public final class Controller {
         plan.begin(now);
         reconfiguration.countDown(now);
         roster.review(now, reconfiguration.isInMaintenance());
-        if (layout.featureLevel() >= 2) {
-            slowNodes.review(now);
-            roster.publishImpairments();
-        }
+        slowNodes.review(now);
+        roster.publishImpairments();
         if (ring.review(roster.all()) || roster.hasChanges()) {
             domainRepair.survey();
         }
@@ -255,7 +250,7 @@ public final class Controller {
                 && holds.all().equals(layout.holds())
                 && jobs.all().equals(layout.jobs())
                 && reconfiguration.parameters().equals(layout.parameters())
-                && featureLevel == layout.featureLevel()
+                && featureLevel == layout.recordedLevel()
                 && catalog.observers().equals(layout.observers())
                 && safePoint.excuses.excusal().equals(layout.excused().excusal())
                 && safePoint.fence() == layout.fence()
@@ -267,7 +262,7 @@ public final class Controller {
                 .setVersion(layout.version() + 1)
                 .setBuckets(plan.image())
                 .setFeatureLevel(featureLevel)
-                .setWrittenMillis(featureLevel < DATED_LEVEL ? 0 : writtenMillis())
+                .setWrittenMillis(writtenMillis())
                 .setObservers(catalog.observers())
                 .setExcusal(safePoint.excuses.excusal())
                 .setFence(safePoint.fence())

@@ -10,7 +10,6 @@ import io.lhstore.core.control.placement.SystemGroups;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
-import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member;
@@ -52,10 +51,8 @@ public final class Genesis {
                 .setBuckets(parameters.getInitialBuckets())
                 .setParameters(parameters)
                 .setFeatureLevel(Roster.commonLevel(init.getMembersList().stream()))
+                .setRestoreMark(Table.RestoreMark.ABSENT)
                 .addAllMembers(init.getMembersList());
-        if (table.getFeatureLevel() >= ReservedRows.RESTORE_MARK_LEVEL) {
-            table.setRestoreMark(Table.RestoreMark.ABSENT);
-        }
 
         List<NodeLoad> system = SystemGroups.choose(roster.all(), List.of(roster.get(1)), List.of());
         table.addPlacements(placement(Groups.CONTROL, system).setVersion(1));

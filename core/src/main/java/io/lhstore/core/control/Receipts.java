@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * changed nothing has a receipt too: its late copy, or one of an earlier order, might meet another state.
  */
 final class Receipts {
-    private static final int FEATURE_LEVEL = 4;
 
     /** Until a change of the table takes the receipt, it is newer than all that a sender can have seen. */
     private static final long UNDRAFTED = Long.MAX_VALUE;
@@ -133,9 +132,7 @@ final class Receipts {
     }
 
     private void add(Receipt.Builder receipt) {
-        if (layout.featureLevel() >= FEATURE_LEVEL) {
-            undrafted.add(receipt.setVersion(UNDRAFTED).build());
-        }
+        undrafted.add(receipt.setVersion(UNDRAFTED).build());
     }
 
     /** The oldest first. */

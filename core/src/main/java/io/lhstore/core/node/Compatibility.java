@@ -20,20 +20,21 @@ final class Compatibility {
 
     Compatibility(PeerContext context, Member self) {
         this.context = context;
-        supported = FeatureLevel.of(self.getFeatureLevel());
+        supported = self.getFeatureLevel();
     }
 
     /** @throws MisconfiguredException if that level is beyond the node */
     static void require(int level, int supported) {
-        if (level > FeatureLevel.of(supported)) {
+        if (level > supported) {
             throw new MisconfiguredException("this lhstore is too old: its cluster is at feature level " + level
-                    + ", and it supports only level " + FeatureLevel.of(supported)
+                    + ", and it supports only level " + supported
                     + ". Start a newer release on the same data folder");
         }
     }
 
+    /** An older node stops when it hears of a higher level, so one that is upgraded too early must not claim any. */
     Frame.Builder sign(Frame.Builder frame) {
-        return frame.setSupportedLevel(supported).setClusterLevel(context.layout.featureLevel());
+        return frame.setSupportedLevel(supported).setClusterLevel(context.layout.recordedLevel());
     }
 
     /** Whether the frame may be acted on. A node that is too old gets no table and no vote, and its word counts for nothing. */
@@ -44,7 +45,7 @@ final class Compatibility {
             return true;
         }
         require(frame.getClusterLevel(), supported);
-        if (FeatureLevel.of(frame.getSupportedLevel()) >= context.layout.featureLevel()) {
+        if (frame.getSupportedLevel() >= context.layout.featureLevel()) {
             return true;
         }
         for (PeerMessage message : frame.getPeerList()) {
@@ -55,12 +56,20 @@ final class Compatibility {
                                 : message.getReport().getMember());
             }
         }
+        Member sender = context.layout.member(frame.getFrom());
+        if (sender != null) {
+            warnOf(sender);
+        }
         return false;
     }
 
     /** Any frame tells it the cluster's level. */
     private void turnAway(Member node) {
         context.outbox.send(node.getAddress(), PeerMessage.getDefaultInstance());
+        warnOf(node);
+    }
+
+    private void warnOf(Member node) {
         if (turnedAway.add(node.getAddress())) {
             LOG.warn(
                     "The node at {} is too old for feature level {}, and is ignored until it is upgraded",

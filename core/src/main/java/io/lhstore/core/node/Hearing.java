@@ -10,7 +10,6 @@ import java.util.List;
 
 /** Whether large packets reach this node. If none does, it can keep no replica, however well its own reports arrive. */
 final class Hearing {
-    private static final int FEATURE_LEVEL = 4;
 
     /** More than fits in a jumbo frame. */
     private static final ByteString PADDING = ByteString.copyFrom(new byte[9100]);
@@ -32,11 +31,9 @@ final class Hearing {
     }
 
     void addTo(Report.Builder report) {
-        if (context.layout.featureLevel() >= FEATURE_LEVEL) {
-            long overdue = ++reportsSinceHeard - REST;
-            boolean deaf = overdue > patience;
-            report.setDeaf(deaf).setWantsPadding(deaf || (overdue >= 0 && overdue % ASK_EVERY == 0));
-        }
+        long overdue = ++reportsSinceHeard - REST;
+        boolean deaf = overdue > patience;
+        report.setDeaf(deaf).setWantsPadding(deaf || (overdue >= 0 && overdue % ASK_EVERY == 0));
     }
 
     /** Who pads for the control group's leader, whose own answers cross no network. That is itself only if it is alone. */

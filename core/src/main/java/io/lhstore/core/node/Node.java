@@ -10,7 +10,6 @@ import io.lhstore.core.oracle.Oracle;
 import io.lhstore.core.oracle.OracleWatch;
 import io.lhstore.core.recovery.HighWater;
 import io.lhstore.core.recovery.RecoveryDuties;
-import io.lhstore.core.replica.FullDisks;
 import io.lhstore.core.replica.Machine;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.routing.Admission;
@@ -88,7 +87,7 @@ public final class Node {
         sweeper = new Sweeper(context, replicas, coordination, admission, bucketServices);
         membership = new Membership(self, seeds, context, replicas);
         starts = new Starts(context, environment.network());
-        succession = new Succession(context, membership, starts, environment.network());
+        succession = new Succession(context, membership, starts);
         reporter = new Reporter(context, replicas, membership, directory, router, sweeper);
         checkpoints = new Checkpoints(context, environment, replicas, membership, starts, highWater);
         upkeep = new Upkeep(context, replicas, environment.log(), oracleWatch);
@@ -242,15 +241,15 @@ public final class Node {
 
     private Frame.Builder sign(Frame.Builder frame) {
         replicas.newlySilent().forEach(frame::addSilent);
-        boolean tellsRoom = context.layout.featureLevel() >= FullDisks.LEVEL;
+
         return compatibility
                 .sign(succession.sign(starts.sign(frame)))
                 .setFrom(context.self())
                 .setBuckets(context.layout.buckets())
                 .setTableVersion(context.layout.version())
                 .setDiskFull(context.disk.isFull())
-                .setDeletionsWait(tellsRoom && context.reserve.holdsDeletionsBack())
-                .setDiskAtFloor(tellsRoom && context.reserve.isAtFloor())
+                .setDeletionsWait(context.reserve.holdsDeletionsBack())
+                .setDiskAtFloor(context.reserve.isAtFloor())
                 .setLockFavoured(context.peers.lockRule(context.self()).favoured())
                 .setLockCutoff(context.peers.lockRule(context.self()).cutoff())
                 .setStartDelayMillis(admission.startDelayMillis())

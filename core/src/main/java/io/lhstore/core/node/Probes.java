@@ -64,7 +64,7 @@ final class Probes {
         stalledMillis += stall;
         noteDelay(stall);
         tickedAt = context.now();
-        if (context.layout.featureLevel() < 2 || !probing.isDue()) {
+        if (!probing.isDue()) {
             return;
         }
         // One that has been set aside serves nothing, and must still show whether it keeps up.

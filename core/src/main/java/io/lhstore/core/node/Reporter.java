@@ -33,8 +33,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The node's exchange with the control group: reports go up, and the table comes down. */
 final class Reporter {
-    private static final int HORIZON_LEVEL = 4;
-    private static final int PASSING_LEVEL = 4;
 
     /** Every fact is repeated once in this many reports, in case one was lost. */
     private static final int ROTATION = 25;
@@ -118,9 +116,7 @@ final class Reporter {
     }
 
     private Report toPassOn(Report report) {
-        return report.toBuilder()
-                .setPassOn(context.layout.featureLevel() >= PASSING_LEVEL)
-                .build();
+        return report.toBuilder().setPassOn(true).build();
     }
 
     /** A slow node's next report may be long in coming, and every transaction waits meanwhile. */
@@ -331,7 +327,7 @@ final class Reporter {
         if (machine instanceof Bucket bucket && Restorations.running(context.layout.jobs()) != null) {
             fact.setRestore(bucket.availability().step());
         }
-        if (machine instanceof Bucket bucket && context.layout.featureLevel() >= HORIZON_LEVEL) {
+        if (machine instanceof Bucket bucket) {
             fact.setHorizon(bucket.availability().horizon())
                     .setClosed(bucket.availability().isClosed());
         }

@@ -158,7 +158,7 @@ final class Starts {
     private void refuse(long connection, int node, long number) {
         Start.Builder refusal = startOf(node).toBuilder();
         if (repeated.get(node) == number) {
-            refusal.setRunsBeside(number).setSilentMillis(0);
+            refusal.setRunsBeside(number);
         } else {
             refused.put(node, number);
         }

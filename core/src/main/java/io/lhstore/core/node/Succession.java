@@ -1,6 +1,5 @@
 package io.lhstore.core.node;
 
-import io.lhstore.core.io.Network;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Setting;
@@ -28,9 +27,6 @@ import org.slf4j.LoggerFactory;
 final class Succession {
     private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
 
-    /** The feature level from which a release knows generations. */
-    private static final int LEVEL = 3;
-
     /** Longer than a request is held, so that the answer to one from a stranger carries the lineage. */
     private static final int MENTION_MILLIS = 2000;
 
@@ -43,16 +39,16 @@ final class Succession {
     private final Context context;
     private final Membership membership;
     private final Starts starts;
-    private final Network network;
+
     private final Period greeting;
     private final SortedSet<Integer> rivals = new TreeSet<>();
     private long rivalHeardAt;
     private long mentionUntil;
     private int unsynced;
 
-    Succession(Context context, Membership membership, Starts starts, Network network) {
+    Succession(Context context, Membership membership, Starts starts) {
         this.starts = starts;
-        this.network = network;
+
         this.context = context;
         this.membership = membership;
         greeting = context.every(Setting.REPORT_MILLIS);
@@ -87,7 +83,8 @@ final class Succession {
         boolean behind = Lineages.includes(context.lineage(), frame.getCluster());
         boolean related = theirs.getCluster() == context.lineage().getCluster();
         if (behind) {
-            tell(frame);
+            answerJoin(frame);
+            greetSender(frame);
         } else if (!related) {
             // It may be ahead, and says so in answer. If it is of another cluster, the member of that id is none the
             // worse.
@@ -118,23 +115,6 @@ final class Succession {
     private MisconfiguredException givenUp() {
         return new MisconfiguredException("node " + context.self() + " was removed from its cluster by a recovery,"
                 + " which gave up its disk: use an empty data folder to rejoin. This one is as it was");
-    }
-
-    /** A release that knows no generations is told, as if from its own, that it is too old. It stops at that. */
-    private void tell(Frame frame) {
-        Member sender = context.layout.member(frame.getFrom());
-        if (sender != null && frame.getSupportedLevel() < LEVEL) {
-            network.send(
-                    sender.getAddress(),
-                    Frame.newBuilder()
-                            .setCluster(frame.getCluster())
-                            .setFrom(context.self())
-                            .setClusterLevel(LEVEL)
-                            .build());
-        } else {
-            answerJoin(frame);
-            greetSender(frame);
-        }
     }
 
     /** To the address that it gives, which this side's table may lack. The answer draws none from a rival. */

@@ -8,7 +8,7 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Table;
 import org.jspecify.annotations.Nullable;
 
-/** The table as it travels: in pages, to those that can read them. */
+/** The table as it travels: in pages. */
 final class TableExchange {
     private final Context context;
     private final int pagePlacements;
@@ -32,7 +32,7 @@ final class TableExchange {
     }
 
     Table forNode(Layout source, long since, int page) {
-        return source.featureLevel() >= 2 ? source.pageForNode(since, page, pagePlacements) : source.since(since);
+        return source.pageForNode(since, page, pagePlacements);
     }
 
     Table forClient(Request.FetchTable fetch) {

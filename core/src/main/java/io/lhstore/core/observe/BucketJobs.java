@@ -32,7 +32,6 @@ import java.util.stream.Stream;
 
 /** A bucket leader's part in observers, for one tenure: it queues the notifications, admits runs, and spills. */
 public final class BucketJobs implements Pending.Watcher {
-    private static final int SHELF_FEATURE_LEVEL = 4;
 
     /** A spill takes this share of the memory that a bucket may use. */
     private static final int PAGES_PER_LIMIT = 4;
@@ -101,8 +100,7 @@ public final class BucketJobs implements Pending.Watcher {
 
     private void followDefinitions() {
         ObserverSet observers = tenure.context().layout.observers();
-        if (tenure.context().layout.featureLevel() >= SHELF_FEATURE_LEVEL
-                && observers.getObserversCount() + pending.observers().getObserversCount() > 0) {
+        if (observers.getObserversCount() + pending.observers().getObserversCount() > 0) {
             followLimit();
         }
         if (observers.getVersion() > proposedVersion) {

@@ -10,9 +10,7 @@ import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Shelved;
-import io.lhstore.protocol.wire.AskBacklog;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.Response;
 import java.util.LinkedHashSet;
@@ -31,7 +29,7 @@ final class Listing {
     private final Shelf shelf;
     private final Tenure tenure;
     private final BucketBacklog.Builder answer;
-    private final AskBacklog asked;
+
     private final long snapshot;
     private final ByteString first;
     private final Set<ByteString> notices = new LinkedHashSet<>();
@@ -39,19 +37,15 @@ final class Listing {
     /** With an empty shelf, only rows that were deleted after the snapshot can be in it, and an index finds those. */
     private final boolean onlyHistory;
 
-    private long bytes;
-
     Listing(Call call, Bucket bucket, Tenure tenure, BucketBacklog.Builder answer) {
         this.call = call;
         this.bucket = bucket;
         this.tenure = tenure;
         this.answer = answer;
         shelf = bucket.pending().shelf();
-        asked = call.request().getAskBacklog();
+
         snapshot = call.request().getTimestamp();
-        first = asked.getPaged()
-                ? call.request().getKey()
-                : Keys.startOf(bucket.range().first());
+        first = call.request().getKey();
         onlyHistory = shelf.isEmpty();
     }
 
@@ -91,8 +85,8 @@ final class Listing {
         for (RowChange.Version version : page.versions()) {
             Shelved row = Shelved.of(version.key());
             long dropped = row.isHistory() ? 0 : shelf.history().droppedAt(row);
-            if (row.since() < snapshot && (dropped == 0 || dropped >= snapshot) && notices.add(row.notice())) {
-                bytes += row.notice().size();
+            if (row.since() < snapshot && (dropped == 0 || dropped >= snapshot)) {
+                notices.add(row.notice());
             }
         }
         ByteString resume = page.resume();
@@ -102,10 +96,9 @@ final class Listing {
             call.reply(Response.Code.TOO_OLD, "timestamp " + snapshot + " is too old");
         } else if (resume == null) {
             reply(null);
-        } else if (asked.getPaged() && Keys.ORDER.compare(boundary(resume), first) > 0) {
+        } else if (Keys.ORDER.compare(boundary(resume), first) > 0) {
             reply(boundary(resume));
-        } else if (bytes > Limits.VALUE_BYTES) {
-            call.reply(Response.Code.INVALID, "this client is too old to list so many notifications: upgrade it");
+
         } else {
             read(resume);
         }

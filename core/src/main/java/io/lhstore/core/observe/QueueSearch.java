@@ -21,7 +21,6 @@ import java.util.stream.IntStream;
  * dropped, and its queues stay. A notice with no column is for a whole queue.
  */
 final class QueueSearch {
-    private static final int FEATURE_LEVEL = 3;
 
     private final Bucket bucket;
     private final Tenure tenure;
@@ -40,10 +39,7 @@ final class QueueSearch {
 
     /** The observers that it has yet to be done for. */
     List<String> due() {
-        return tenure.context().layout.featureLevel() < FEATURE_LEVEL
-                        || bucket.availability().isClosed()
-                ? List.of()
-                : bucket.pending().unsearched();
+        return bucket.availability().isClosed() ? List.of() : bucket.pending().unsearched();
     }
 
     void tick() {

@@ -12,7 +12,6 @@ import java.util.function.Consumer;
 
 /** Passes a worker's requests on to a node that the worker can't reach, and the answers back. */
 final class WorkRelay {
-    private static final int FEATURE_LEVEL = 4;
 
     /** The router's forwards have ids below this. */
     private static final long LEAST_ID = 1L << 62;
@@ -32,9 +31,7 @@ final class WorkRelay {
     void pass(Request request, Consumer<Response.Builder> answer) {
         int node = request.getTakeWork().getNode();
         Member member = context.layout.member(node);
-        if (member == null
-                || member.getState() == Member.State.REMOVED
-                || context.layout.featureLevel() < FEATURE_LEVEL) {
+        if (member == null || member.getState() == Member.State.REMOVED) {
             answer.accept(unreached());
         } else if (passed.size() >= context.settings.get(Setting.REQUEST_LIMIT)) {
             answer.accept(Response.newBuilder().setCode(Code.OVERLOADED).setDetail("too many workers wait"));

@@ -12,7 +12,6 @@ import io.lhstore.protocol.wire.Ceiling;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Queue;
 
 /**
@@ -23,7 +22,6 @@ import java.util.Queue;
  * would be too low. A reader may be told of them before that, so that its first read and the round overlap.
  */
 public final class OracleService implements Service {
-    private static final int OFFERS_LEVEL = 4;
 
     /** A clock that runs fast adds a skip whenever it has gained this part of the retention time. */
     private static final int SKIPS_PER_RETENTION = 64;
@@ -149,7 +147,7 @@ public final class OracleService implements Service {
             Ceiling ceiling = Ceiling.newBuilder()
                     .setTimestamp(proposedCeiling)
                     .addAllSkips(skips.above(context.layout.safePoint(), next, lead))
-                    .addAllOffers(context.layout.featureLevel() < OFFERS_LEVEL ? List.of() : retention.offers(next))
+                    .addAllOffers(retention.offers(next))
                     .build();
             long version = context.layout.version();
             tenure.propose(ceiling.toByteString(), () -> {

@@ -18,7 +18,6 @@ import io.lhstore.protocol.wire.NamedHold;
 
 /** The highest timestamp that this node knows of, above which a lost oracle must resume. */
 public final class HighWater {
-    private static final int FEATURE_LEVEL = 3;
 
     /** The mark in the log is this far ahead, and is moved when half of that is left. */
     private static final long LEAD = Timestamps.ofMillis(4000);
@@ -36,12 +35,10 @@ public final class HighWater {
     public void note(long timestamp) {
         if (timestamp > logged - LEAD / 2 && timestamp > 0 && timestamp < Timestamps.LATEST_BELIEVED) {
             mark = Math.max(mark, timestamp + LEAD);
-            if (context.layout.featureLevel() >= FEATURE_LEVEL) {
-                long next = mark;
-                logged = next;
-                context.log.append(LogRecord.newBuilder().setHighWater(next).build());
-                context.log.afterSync(() -> durable = next);
-            }
+            long next = mark;
+            logged = next;
+            context.log.append(LogRecord.newBuilder().setHighWater(next).build());
+            context.log.afterSync(() -> durable = next);
         }
     }
 
@@ -51,9 +48,7 @@ public final class HighWater {
      */
     public boolean covers(long snapshot) {
         note(snapshot);
-        return snapshot <= durable + Rebuilder.ORACLE_MARGIN
-                || snapshot >= Timestamps.LATEST_BELIEVED
-                || context.layout.featureLevel() < FEATURE_LEVEL;
+        return snapshot <= durable + Rebuilder.ORACLE_MARGIN || snapshot >= Timestamps.LATEST_BELIEVED;
     }
 
     /** The mark keeps pace with the clock, but not with its jumps, so that the first read after a lull waits for nothing. */

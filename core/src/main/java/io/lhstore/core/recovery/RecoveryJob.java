@@ -177,13 +177,11 @@ public final class RecoveryJob {
         if (concluded == null) {
             concluded = conclude(plan);
         }
-        return concluded != null && unlisted.isEmpty()
-                ? concluded.setListings(layout.listings().size())
-                : null;
+        return unlisted.isEmpty() ? concluded.setListings(layout.listings().size()) : null;
     }
 
-    /** A list that the plan has no room for is left in {@link #unlisted}. Null while that has to wait for the upgrade. */
-    private RecoveryPlan.@Nullable Builder conclude(RecoveryPlan plan) {
+    /** A list that the plan has no room for is left in {@link #unlisted}. */
+    private RecoveryPlan.Builder conclude(RecoveryPlan plan) {
         // An earlier leader may have begun to list what this step found.
         StrandedList recorded = StrandedList.of(
                 plan.toBuilder().setListings(layout.listings().size()).build(), layout.listings());
@@ -195,9 +193,6 @@ public final class RecoveryJob {
         boolean settled = all.stream().allMatch(StrandedTransaction::getDecided);
         RecoveryPlan.Builder next =
                 plan.toBuilder().setStage(searched ? Stage.SETTLING : settled ? Stage.DONE : Stage.SEARCHING);
-        if (layout.featureLevel() < StrandedList.PAGES_LEVEL) {
-            return StrandedList.fitsUnpaged(all) ? next.clearTransactions().addAllTransactions(all) : null;
-        }
         long earlierBytes = plan.getEarlierList().stream()
                 .mapToLong(earlier -> StrandedList.bytes(earlier.getTransactionsList()))
                 .sum();

@@ -29,15 +29,11 @@ final class ReportPages {
     }
 
     void send(RecoveryReport.Builder report) {
-        boolean paged = context.layout.featureLevel() >= StrandedList.PAGES_LEVEL;
-        if (!paged && !StrandedList.fitsUnpaged(findings.transactions())) {
-            return;
-        }
+
         int from = skipped;
         List<StrandedTransaction> rest =
-                paged ? findings.news().subList(from, findings.news().size()) : List.copyOf(findings.transactions());
-        List<StrandedTransaction> page =
-                paged ? StrandedList.page(rest, context.settings.getInt(Setting.BATCH_BYTES)) : rest;
+                findings.news().subList(from, findings.news().size());
+        List<StrandedTransaction> page = StrandedList.page(rest, context.settings.getInt(Setting.BATCH_BYTES));
         boolean isLast = page.size() == rest.size();
         if (isLast) {
             report.addAllRanges(findings.done.encode());

@@ -16,7 +16,6 @@ import java.util.function.IntConsumer;
  * to say, and so decides only when elections are tried.
  */
 final class Beats {
-    private static final int FEATURE_LEVEL = 2;
     private static final long NEVER = Long.MIN_VALUE / 2;
 
     /** In election times: how long a partner must have beaten on time before its silence is taken for the worst. */
@@ -108,13 +107,9 @@ final class Beats {
         return newlySilent;
     }
 
-    boolean areSent() {
-        return context.layout.featureLevel() >= FEATURE_LEVEL;
-    }
-
     /** Call every heartbeat period. A node whose log hangs sends none: it can neither lead nor follow. */
     void tick() {
-        boolean sends = areSent() && !context.log.isStalled();
+        boolean sends = !context.log.isStalled();
         RaftMessage timed = beat.toBuilder().setIndex(context.clock.wall()).build();
         LongArrayList clocks = LongArrayList.of(context.clock.wall());
         List<Integer> silent = new ArrayList<>();

@@ -2,7 +2,6 @@ package io.lhstore.core.replica;
 
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.PeerContext;
-import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
@@ -42,12 +41,8 @@ final class ConfirmedTable {
         return placement == null ? 0 : placement.getConfigIndex();
     }
 
-    boolean isSupported() {
-        return context.layout.featureLevel() >= Operation.CONFIRM_TABLE.featureLevel();
-    }
-
     void tick() {
-        if (needed && version == UNKNOWN && !asking && isSupported()) {
+        if (needed && version == UNKNOWN && !asking) {
             asking = true;
             Request request = Request.newBuilder()
                     .setFetchTable(Request.FetchTable.newBuilder()

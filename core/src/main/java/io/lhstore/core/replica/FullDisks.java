@@ -19,8 +19,6 @@ import java.util.stream.IntStream;
  * now, and that the others are safe without it. If it holds more, it gives up its rows, and takes a snapshot once it has room.
  */
 public final class FullDisks {
-    /** The feature level from which nodes tell each other more than that a disk is full. */
-    public static final int LEVEL = 4;
 
     /** A replica must be larger than its bucket by this share, or the new copy might not fit where the old one was. */
     private static final int MARGIN_SHARE = 2;
@@ -45,7 +43,7 @@ public final class FullDisks {
             hadRoomAt = context.now();
             sparedAt.clear();
         }
-        if (context.peers.anyFull() && context.layout.featureLevel() >= LEVEL && period.isDue()) {
+        if (context.peers.anyFull() && period.isDue()) {
             replicas.active().forEach(this::tellSpared);
         }
     }

@@ -36,8 +36,6 @@ public final class Rebuilder {
     /** The lost oracle may have issued timestamps that no survivor has heard of. */
     public static final long ORACLE_MARGIN = Timestamps.ofMillis(10_000);
 
-    private static final int OBSERVERS_LEVEL = 2;
-
     private final Basics context;
     private final Replicas replicas;
     private final RecoveryPlan plan;
@@ -169,13 +167,10 @@ public final class Rebuilder {
         table.setRecovery(Deletions.listedIn(
                 RecoveryPlans.succeed(context.layout, plan),
                 Stream.concat(table.getArchive().getJobsList().stream(), context.layout.jobs().stream())
-                        .toList(),
-                context.layout.featureLevel()));
+                        .toList()));
         ForgottenOrders.allowFor(table, context.clock.wall());
-        if (context.layout.featureLevel() >= OBSERVERS_LEVEL) {
-            // A replica that the plan knows nothing of may have logged later definitions.
-            table.getObserversBuilder().setVersion(first);
-        }
+        // A replica that the plan knows nothing of may have logged later definitions.
+        table.getObserversBuilder().setVersion(first);
         List<Integer> down = RecoveryPlans.givenUp(plan);
         List<Placement> whole = TornTables.mend(table.getPlacementsList());
         table.clearPlacements();

@@ -67,10 +67,8 @@ final class Rota {
         rouseForNews();
         // Parents first: their children's snapshots are refused until theirs are in, and would take all the places.
         active.sort(Comparator.comparingInt(Replica::group));
-        // Without beats, a group that skipped its heartbeats would lose its leader.
-        int stride = replicas.beats.areSent()
-                ? Math.clamp(Math.ceilDiv(active.size(), VISITS_PER_BEAT), 1, beatsPerRound / 2)
-                : 1;
+
+        int stride = Math.clamp(Math.ceilDiv(active.size(), VISITS_PER_BEAT), 1, beatsPerRound / 2);
         return active.stream()
                 .filter(replica ->
                         replica.isInUse() || replica.dueInBeat == beats || (replica.group() + beats) % stride == 0)

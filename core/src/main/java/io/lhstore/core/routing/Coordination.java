@@ -92,7 +92,7 @@ public final class Coordination {
         } else {
             context.count(
                     request.getCoordinate().hasCommit() ? Counter.COORDINATED_COMMITS : Counter.COORDINATED_STEPS);
-            engage(factory).serve(request, context.layout.featureLevel(), reply);
+            engage(factory).serve(request, reply);
         }
     }
 

@@ -211,7 +211,7 @@ public final class Router {
         }
         Operation operation = Operation.of(request);
         String problem = source.actsForClient() ? operation.problem(request) : null;
-        // An old node passes on any order that it does not know.
+        // A node of an earlier release passes on any order that it does not know.
         boolean unchecked = source.actsForClient() || (source == Source.PEER && request.hasAdmin());
         if (operation.target() == Operation.Target.NODE) {
             call.reply(Code.UNSUPPORTED, "node " + context.self() + " does not support this operation");

@@ -10,7 +10,6 @@ import io.lhstore.core.runtime.TimeShare;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.txn.BucketServices;
-import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.request.SweepStep;
@@ -290,13 +289,6 @@ final class Pass {
         @Override
         public int mostKeys() {
             return Math.min(mostKeys, buckets.isYielding() ? MOST_KEYS_WHILE_YIELDING : MOST_KEYS);
-        }
-
-        @Override
-        public boolean mayNotify(String combiner) {
-            return context.layout.featureLevel() >= CombinerQueues.UNDEFINED_TRIGGERS_LEVEL
-                    || context.layout.observers().getObserversList().stream()
-                            .anyMatch(observer -> observer.getName().equals(combiner));
         }
 
         @Override

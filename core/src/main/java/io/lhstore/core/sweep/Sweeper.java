@@ -6,7 +6,6 @@ import io.lhstore.core.routing.Coordination;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.txn.BucketServices;
-import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -79,9 +78,7 @@ public final class Sweeper {
     }
 
     public void report(Report.Builder report) {
-        if (context.layout.featureLevel() >= Operation.JOB.featureLevel()) {
-            report.setWallMillis(context.clock.wall());
-        }
+        report.setWallMillis(context.clock.wall());
         passes.values().forEach(pass -> report.addSweeps(pass.report()));
     }
 

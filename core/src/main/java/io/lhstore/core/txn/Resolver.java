@@ -26,7 +26,6 @@ import java.util.function.Consumer;
  * about as soon as it is wanted, and the primary holds the question until it has decided.
  */
 final class Resolver {
-    private static final int FEATURE_LEVEL = 2;
 
     private final Tenure tenure;
     private final PeerContext context;
@@ -48,7 +47,7 @@ final class Resolver {
 
     /** Whether the key's lock would be settled within a round trip of being wanted, with no word from its owner. */
     boolean chases(Cell cell) {
-        return cell.isSecondary() && context.layout.featureLevel() >= FEATURE_LEVEL;
+        return cell.isSecondary();
     }
 
     private void chase(Cell cell) {

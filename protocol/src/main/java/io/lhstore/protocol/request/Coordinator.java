@@ -35,8 +35,8 @@ public interface Coordinator {
     /** Whether it would take another commit. */
     boolean hasRoom();
 
-    /** Answers a valid request once, without its id. The feature level is the cluster's. */
-    void serve(Request request, int featureLevel, Consumer<Response.Builder> answer);
+    /** Answers a valid request once, without its id.  */
+    void serve(Request request, Consumer<Response.Builder> answer);
 
     /** Takes a step of one of the node's own sweeps. */
     void sweep(SweepStep step);

@@ -1,5 +1,6 @@
 package io.lhstore.protocol.request;
 
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.RequestOrBuilder;
 import java.util.function.Function;
@@ -10,54 +11,54 @@ import org.jspecify.annotations.Nullable;
  * schema, a line here, and a case in the service of its target.
  */
 public enum Operation {
-    GET(Target.BUCKET, Stage.READ, Access.CLIENT, 1, Validation::keyed),
-    SCAN(Target.BUCKET, Stage.READ, Access.CLIENT, 1, Validation::scan),
-    CHANGES(Target.BUCKET, Stage.READ, Access.CLIENT, 3, Validation::changes),
-    TURN(Target.BUCKET, Stage.READ, Access.CLIENT, 1, Validation::keyed),
-    ASK_ROOM(Target.BUCKET, Stage.READ, Access.CLIENT, 4, Validation::askRoom),
-    PREWRITE(Target.BUCKET, Stage.LOCK, Access.CLIENT, 1, Validation::prewrite),
-    LOAD(Target.BUCKET, Stage.LOCK, Access.ADMIN, 3, Validation::load),
-    COMMIT(Target.BUCKET, Stage.FINISH, Access.CLIENT, 1, Validation::commit),
-    ROLLBACK(Target.BUCKET, Stage.FINISH, Access.CLIENT, 1, Validation::keyed),
-    CHECK(Target.BUCKET, Stage.OTHER, Access.CLIENT, 1, Validation::keyed),
-    RENEW(Target.BUCKET, Stage.OTHER, Access.CLIENT, 1, Validation::keyed),
-    RENEW_TURN(Target.BUCKET, Stage.OTHER, Access.CLIENT, 4, Validation::keyed),
-    ASK_BACKLOG(Target.BUCKET, Stage.READ, Access.CLIENT, 2, Validation::askBacklog),
+    GET(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::keyed),
+    SCAN(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::scan),
+    CHANGES(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::changes),
+    TURN(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::keyed),
+    ASK_ROOM(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::askRoom),
+    PREWRITE(Target.BUCKET, Stage.LOCK, Access.CLIENT, Validation::prewrite),
+    LOAD(Target.BUCKET, Stage.LOCK, Access.ADMIN, Validation::load),
+    COMMIT(Target.BUCKET, Stage.FINISH, Access.CLIENT, Validation::commit),
+    ROLLBACK(Target.BUCKET, Stage.FINISH, Access.CLIENT, Validation::keyed),
+    CHECK(Target.BUCKET, Stage.OTHER, Access.CLIENT, Validation::keyed),
+    RENEW(Target.BUCKET, Stage.OTHER, Access.CLIENT, Validation::keyed),
+    RENEW_TURN(Target.BUCKET, Stage.OTHER, Access.CLIENT, Validation::keyed),
+    ASK_BACKLOG(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::askBacklog),
 
-    TIMESTAMPS(Target.ORACLE, Stage.OTHER, Access.CLIENT, 1, Validation::timestamps),
-    ADVANCE_ORACLE(Target.ORACLE, Stage.OTHER, Access.ADMIN, 1, Validation::advanceOracle),
+    TIMESTAMPS(Target.ORACLE, Stage.OTHER, Access.CLIENT, Validation::timestamps),
+    ADVANCE_ORACLE(Target.ORACLE, Stage.OTHER, Access.ADMIN, Validation::advanceOracle),
 
-    DRAIN(Target.CONTROL, Stage.OTHER, Access.ADMIN, 1, Validation::none),
-    HOLD(Target.CONTROL, Stage.OTHER, Access.ADMIN, 2, Validation::hold),
-    HOLD_DELETIONS(Target.CONTROL, Stage.OTHER, Access.ADMIN, 3, Validation::hold),
-    LIST_HOLDS(Target.CONTROL, Stage.OTHER, Access.CLIENT, 2, Validation::none),
-    UNDRAIN(Target.CONTROL, Stage.OTHER, Access.ADMIN, 1, Validation::none),
-    DEFINE_OBSERVER(Target.CONTROL, Stage.OTHER, Access.ADMIN, 2, Validation::defineObserver),
-    DROP_OBSERVER(Target.CONTROL, Stage.OTHER, Access.ADMIN, 2, Validation::none),
-    ENLIST(Target.CONTROL, Stage.READ, Access.CLIENT, 2, Validation::enlist),
-    REMOVE(Target.CONTROL, Stage.OTHER, Access.ADMIN, 1, Validation::none),
+    DRAIN(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::none),
+    HOLD(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::hold),
+    HOLD_DELETIONS(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::hold),
+    LIST_HOLDS(Target.CONTROL, Stage.OTHER, Access.CLIENT, Validation::none),
+    UNDRAIN(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::none),
+    DEFINE_OBSERVER(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::defineObserver),
+    DROP_OBSERVER(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::none),
+    ENLIST(Target.CONTROL, Stage.READ, Access.CLIENT, Validation::enlist),
+    REMOVE(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::none),
 
-    JOB(Target.CONTROL, Stage.OTHER, Access.ADMIN, 3, Validation::job),
-    CONFIGURE(Target.CONTROL, Stage.OTHER, Access.ADMIN, 2, Validation::configure),
-    CONFIRM_TABLE(Target.CONTROL, Stage.OTHER, Access.CLIENT, 4, Validation::fetchTable),
+    JOB(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::job),
+    CONFIGURE(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::configure),
+    CONFIRM_TABLE(Target.CONTROL, Stage.OTHER, Access.CLIENT, Validation::fetchTable),
     /** Its answer confirms all that went before it on the connection. */
-    PING(Target.NODE, Stage.FINISH, Access.CLIENT, 1, Validation::none),
-    FETCH_TABLE(Target.NODE, Stage.OTHER, Access.CLIENT, 1, Validation::fetchTable),
-    INSPECT(Target.NODE, Stage.OTHER, Access.CLIENT, 1, Validation::none),
-    TAKE_WORK(Target.NODE, Stage.OTHER, Access.CLIENT, 2, Validation::takeWork),
-    COORDINATE(Target.NODE, Stage.READ, Access.CLIENT, 3, CoordinateChecks::problem),
-    COORDINATE_COMMIT(Target.NODE, Stage.FINISH, Access.CLIENT, 3, CoordinateChecks::problem),
-    INIT(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::none),
-    ERRAND(Target.NODE, Stage.OTHER, Access.ADMIN, 2, Validation::none),
-    // At level 1, since a cluster that has lost a majority can't finish an upgrade.
-    RECOVER(Target.CONTROL, Stage.OTHER, Access.ADMIN, 1, Validation::recover),
-    REBUILD_CONTROL(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::rebuildControl),
-    RECOVERY_REPORT(Target.CONTROL, Stage.OTHER, Access.ADMIN, 1, Validation::fromNodesOnly),
-    ADOPT(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::none),
-    TRUST(Target.NODE, Stage.OTHER, Access.ADMIN, 1, Validation::none),
+    PING(Target.NODE, Stage.FINISH, Access.CLIENT, Validation::none),
+    FETCH_TABLE(Target.NODE, Stage.OTHER, Access.CLIENT, Validation::fetchTable),
+    INSPECT(Target.NODE, Stage.OTHER, Access.CLIENT, Validation::none),
+    TAKE_WORK(Target.NODE, Stage.OTHER, Access.CLIENT, Validation::takeWork),
+    COORDINATE(Target.NODE, Stage.READ, Access.CLIENT, CoordinateChecks::problem),
+    COORDINATE_COMMIT(Target.NODE, Stage.FINISH, Access.CLIENT, CoordinateChecks::problem),
+    INIT(Target.NODE, Stage.OTHER, Access.ADMIN, Validation::none),
+    ERRAND(Target.NODE, Stage.OTHER, Access.ADMIN, Validation::none),
+    // These must never need a newer level, since a cluster that has lost a majority can't finish an upgrade.
+    RECOVER(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::recover),
+    REBUILD_CONTROL(Target.NODE, Stage.OTHER, Access.ADMIN, Validation::rebuildControl),
+    RECOVERY_REPORT(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::fromNodesOnly),
+    ADOPT(Target.NODE, Stage.OTHER, Access.ADMIN, Validation::none),
+    TRUST(Target.NODE, Stage.OTHER, Access.ADMIN, Validation::none),
 
     /** From a newer release. */
-    UNKNOWN(Target.NODE, Stage.OTHER, Access.CLIENT, 1, Validation::none);
+    UNKNOWN(Target.NODE, Stage.OTHER, Access.CLIENT, Validation::none);
 
     /** Who serves it. */
     public enum Target {
@@ -94,6 +95,10 @@ public enum Operation {
 
     @SuppressWarnings("ImmutableEnumChecker") // Static methods only.
     private final Function<RequestOrBuilder, @Nullable String> validation;
+
+    Operation(Target target, Stage stage, Access access, Function<RequestOrBuilder, @Nullable String> validation) {
+        this(target, stage, access, FeatureLevel.OLDEST, validation);
+    }
 
     Operation(
             Target target,
@@ -170,7 +175,7 @@ public enum Operation {
         return access;
     }
 
-    /** The {@link io.lhstore.protocol.table.FeatureLevel} from which a cluster takes it. */
+    /** The {@link FeatureLevel} from which a cluster takes it. */
     public int featureLevel() {
         return featureLevel;
     }

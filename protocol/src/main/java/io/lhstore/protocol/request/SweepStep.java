@@ -23,9 +23,6 @@ public interface SweepStep {
 
     int mostKeys();
 
-    /** Whether buckets take a trigger for a whole queue of that combiner. */
-    boolean mayNotify(String combiner);
-
     /** So many reads or prewrites are about to be sent. */
     void sending(int requests);
 

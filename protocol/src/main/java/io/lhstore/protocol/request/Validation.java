@@ -116,7 +116,9 @@ public final class Validation {
 
     static @Nullable String askBacklog(RequestOrBuilder request) {
         if (request.getAskBacklog().getList()) {
-            return scan(request);
+            return request.getAskBacklog().getPaged()
+                    ? scan(request)
+                    : "this client is too old to list notifications: upgrade it";
         }
         return request.getKey().size() >= Keys.POSITION_BYTES && isRouted(request) ? null : MALFORMED_KEY;
     }

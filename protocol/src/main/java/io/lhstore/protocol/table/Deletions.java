@@ -15,15 +15,11 @@ import java.util.stream.Stream;
 
 /** Which deletions among a cluster's jobs must outlast the loss of a bucket's writes. */
 public final class Deletions {
-    private static final int FEATURE_LEVEL = 4;
 
     private Deletions() {}
 
     /** The plan, with those that had ended and that a survivor may lack. */
-    public static RecoveryPlan listedIn(RecoveryPlan plan, List<ClusterJob> jobs, int featureLevel) {
-        if (featureLevel < FEATURE_LEVEL) {
-            return plan;
-        }
+    public static RecoveryPlan listedIn(RecoveryPlan plan, List<ClusterJob> jobs) {
         List<SweepPlan> lost = standing(jobs)
                 .filter(job -> (job.getState() == State.DONE || job.getSweep().getEnded() != 0)
                         && RecoveryPlans.mayLack(plan, job.getSweep()))

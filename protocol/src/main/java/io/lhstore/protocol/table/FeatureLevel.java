@@ -13,12 +13,10 @@ public final class FeatureLevel {
     /** The highest that this release supports. */
     public static final int SUPPORTED = 5;
 
-    private FeatureLevel() {}
+    /** The lowest that another program must support to be worked with. All of it is in use, whatever a stored table says. */
+    public static final int OLDEST = 4;
 
-    /** The level in a field of a message. Level 1 had no such fields. */
-    public static int of(int field) {
-        return Math.max(1, field);
-    }
+    private FeatureLevel() {}
 
     /** Why something of that level is refused. */
     public static String advice(int level) {
@@ -28,6 +26,6 @@ public final class FeatureLevel {
     /** Whether no member keeps the cluster from that level, so that it has it or is about to. */
     public static boolean isSupportedByAll(int level, Layout layout) {
         return layout.members().stream()
-                .allMatch(member -> member.getState() == Member.State.REMOVED || of(member.getFeatureLevel()) >= level);
+                .allMatch(member -> member.getState() == Member.State.REMOVED || member.getFeatureLevel() >= level);
     }
 }

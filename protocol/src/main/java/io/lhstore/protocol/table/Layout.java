@@ -176,14 +176,12 @@ public final class Layout {
         return page == 0 && version > 0 && version <= version() && version() - version <= CACHED_DELTAS;
     }
 
-    /** All of it, as small as every node of the cluster can read it. */
+    /** All of it, packed. */
     public Table whole() {
-        return featureLevel() >= 2
-                ? delta(0, 0, 0, Integer.MAX_VALUE)
-                        .addAllListings(listings)
-                        .addAllRetired(retired)
-                        .build()
-                : since(0);
+        return delta(0, 0, 0, Integer.MAX_VALUE)
+                .addAllListings(listings)
+                .addAllRetired(retired)
+                .build();
     }
 
     private Table.Builder delta(long version, int page, int plain, int most) {
@@ -223,9 +221,14 @@ public final class Layout {
         return Math.max(0, placements.groupLimit());
     }
 
-    /** See {@link FeatureLevel}. */
+    /** What may be used. See {@link FeatureLevel}. */
     public int featureLevel() {
-        return FeatureLevel.of(header.getFeatureLevel());
+        return Math.max(FeatureLevel.OLDEST, recordedLevel());
+    }
+
+    /** It is below {@link FeatureLevel#OLDEST} in an older cluster's table, until a current control leader changes that. */
+    public int recordedLevel() {
+        return header.getFeatureLevel();
     }
 
     public Table.RestoreMark restoreMark() {

@@ -110,9 +110,8 @@ public final class RecoveryPlans {
 
     /** What is wrong with a new plan, or null. */
     public static @Nullable String problem(RecoveryPlan plan) {
-        if (plan.getPlannerLevel() < StrandedList.PAGES_LEVEL) {
-            return "nothing was changed: recover with the `lhstore` command of 0.4.0 or later, since an older one"
-                    + " shows only part of what is lost";
+        if (plan.getPlannerLevel() < FeatureLevel.OLDEST) {
+            return "nothing was changed: this `lhstore` command is too old to recover, so upgrade it";
         }
         int generation = Generations.of(plan.getFirstIndex());
         boolean valid = plan.getLineage().getGenerationsCount() > 0

@@ -17,12 +17,6 @@ public final class StrandedList {
     /** Of one transaction, which may have a million locks. */
     public static final int KEYS_LISTED = 16;
 
-    /** The feature level from which reports and lists go in pages. */
-    public static final int PAGES_LEVEL = 4;
-
-    /** Below that level a list travels in one message, again and again. A longer one waits for the upgrade. */
-    public static final int UNPAGED_MIB = 4;
-
     private final Map<Long, StrandedTransaction> byStart = new TreeMap<>();
 
     /** The list of the table's plan, as of its step. */
@@ -62,10 +56,6 @@ public final class StrandedList {
         return transactions.stream()
                 .mapToLong(StrandedTransaction::getSerializedSize)
                 .sum();
-    }
-
-    public static boolean fitsUnpaged(Collection<StrandedTransaction> transactions) {
-        return bytes(transactions) <= UNPAGED_MIB << 20;
     }
 
     /** Returns as much of it as another list needs that has heard all the rest, or null if nothing is new. */

@@ -1,11 +1,9 @@
 package io.lhstore.client.admin.survey;
 
-import io.lhstore.client.RefusedException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.driver.Driver;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Orders;
-import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.TablePages;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -121,41 +119,18 @@ public final class Cluster {
         return layout;
     }
 
-    /**
-     * The table with every change that was made before this call. It needs the control group. Until the cluster has
-     * feature level 4, it is only the newest that any node has.
-     */
+    /** The table with every change that was made before this call. It needs the control group. */
     public Layout confirmedLayout() {
         Layout layout = layout();
-        if (layout.featureLevel() < Operation.CONFIRM_TABLE.featureLevel()) {
-            layout = survey(BRIEF).layout();
-            if (layout.featureLevel() < Operation.CONFIRM_TABLE.featureLevel()) {
-                return layout;
-            }
-        }
         TablePages pages = new TablePages();
         Table change = null;
         while (change == null) {
             Request.FetchTable.Builder fetch = nextPage(layout, pages).setConfirmed(true);
-            change = pages.add(fetchOnceSupported(fetch));
+            change = pages.add(Driver.join(ask(null, Request.newBuilder().setFetchTable(fetch)))
+                    .getTable());
         }
         layout.apply(change);
         return layout;
-    }
-
-    /** Another node has shown the level that this needs, so one that refuses has yet to hear of it. */
-    private Table fetchOnceSupported(Request.FetchTable.Builder fetch) {
-        Request request = Request.newBuilder().setFetchTable(fetch).build();
-        long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis());
-        return patiently(timeoutMillis(), () -> {
-            long left = TimeUnit.NANOSECONDS.toMillis(deadline - System.nanoTime());
-            try {
-                return Driver.join(ask(null, request, Math.max(SHORTEST_PAUSE_MILLIS, left)))
-                        .getTable();
-            } catch (RefusedException e) {
-                throw new UnavailableException("timed out: " + e.getMessage());
-            }
-        });
     }
 
     private static Request.FetchTable.Builder nextPage(Layout layout, TablePages pages) {

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +43,6 @@ public final class Calls {
     private final Router router;
     private final Backoff backoff;
     private final Tally tally;
-    private final Predicate<Operation> maySend;
     private final TableFetcher tables;
     private final Map<Long, Call> pending = new LinkedHashMap<>();
     private final Timers.Chore sweeper;
@@ -58,9 +56,8 @@ public final class Calls {
     private long nextId = Peers.FIRST_CALL_ID;
     private @Nullable CompletableFuture<Void> closed;
 
-    public Calls(
-            Timers timers, Peers peers, Router router, Backoff backoff, Tally tally, Predicate<Operation> maySend) {
-        this.maySend = maySend;
+    public Calls(Timers timers, Peers peers, Router router, Backoff backoff, Tally tally) {
+
         this.timers = timers;
         this.peers = peers;
         this.router = router;
@@ -99,7 +96,7 @@ public final class Calls {
     /** Whatever ends the wait for room, the value is then sent, and so gets an answer of its own. */
     private void sendWithRoom(Call call) {
         int bytes = call.request.getPrewrite().getValue().size();
-        if (bytes < Limits.LARGE_VALUE_BYTES || !maySend.test(Operation.ASK_ROOM)) {
+        if (bytes < Limits.LARGE_VALUE_BYTES) {
             send(call, router.choose(call));
             return;
         }
@@ -222,12 +219,12 @@ public final class Calls {
     /** A node below an operation's level may answer OK though it has not understood it. */
     private Response believed(Response response, Call call, Frame frame) {
         int level = Operation.of(call.request).featureLevel();
-        if (response.getCode() != Response.Code.OK || FeatureLevel.of(frame.getSupportedLevel()) >= level) {
+        if (response.getCode() != Response.Code.OK || frame.getSupportedLevel() >= level) {
             return response;
         }
         // If the cluster has that level, this node is shut out of it, and another will do.
         return Response.newBuilder()
-                .setCode(router.featureLevel() >= level ? Response.Code.RETRY : Response.Code.UNSUPPORTED)
+                .setCode(router.recordedLevel() >= level ? Response.Code.RETRY : Response.Code.UNSUPPORTED)
                 .setDetail(FeatureLevel.advice(level))
                 .build();
     }

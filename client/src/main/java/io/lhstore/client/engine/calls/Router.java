@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Lh;
-import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Impairment;
@@ -29,8 +28,6 @@ public final class Router {
     /** Every so many failures, a call for timestamps asks another node, in case the relays can't reach the oracle. */
     private static final int SKIP_RELAYS_EVERY = 3;
 
-    private static final int PASSED_WORK_LEVEL = 4;
-
     public final KnownCluster cluster;
     private final Peers peers;
     private final Options options;
@@ -48,7 +45,7 @@ public final class Router {
 
     private final Layout layout = new Layout();
     private int image = 1;
-    private int featureLevel = 1;
+    private int recordedLevel;
     private boolean frozen;
     private int[] leaders = new int[0];
     private @Nullable Peer[] byId = new Peer[0];
@@ -73,7 +70,6 @@ public final class Router {
 
     public void leaveTo(Peer host) {
         this.host = host;
-        featureLevel = Operation.COORDINATE.featureLevel();
     }
 
     boolean lacksTable() {
@@ -91,8 +87,9 @@ public final class Router {
         return image;
     }
 
-    public int featureLevel() {
-        return featureLevel;
+    /** The highest feature level that any node has given for the cluster. */
+    public int recordedLevel() {
+        return recordedLevel;
     }
 
     public Layout layout() {
@@ -148,8 +145,7 @@ public final class Router {
 
     /** A node that the table calls up has work to give, though this client may not reach it. */
     private Peer wayTo(Peer addressee, Call call) {
-        boolean direct =
-                featureLevel < PASSED_WORK_LEVEL || addressee.down || (peers.usable(addressee) && call.rotation == 0);
+        boolean direct = addressee.down || (peers.usable(addressee) && call.rotation == 0);
         Peer peer = direct ? addressee : wayRound(addressee);
         call.request.getTakeWorkBuilder().setNode(peer == addressee ? 0 : call.addresseeId);
         return peer;
@@ -276,7 +272,7 @@ public final class Router {
                     peers.saidToBeSilent(silent);
                 }
             }
-            featureLevel = Math.max(featureLevel, frame.getClusterLevel());
+            recordedLevel = Math.max(recordedLevel, frame.getClusterLevel());
             hint(frame.getBuckets());
         }
     }

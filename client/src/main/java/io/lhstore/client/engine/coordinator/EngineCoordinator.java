@@ -55,8 +55,6 @@ public final class EngineCoordinator implements Coordinator {
     private long heldBytes;
 
     /** The futures would swallow it, and a node must not go on after one. */
-    private int featureLevel;
-
     private @Nullable Throwable bug;
 
     public EngineCoordinator(long seed, Room room, Consumer<Request> node) {
@@ -111,8 +109,8 @@ public final class EngineCoordinator implements Coordinator {
 
     @Override
     @SuppressWarnings("FutureReturnValueIgnored")
-    public void serve(Request request, int featureLevel, Consumer<Response.Builder> answer) {
-        this.featureLevel = featureLevel;
+    public void serve(Request request, Consumer<Response.Builder> answer) {
+
         Coordinate order = request.getCoordinate();
         // Reads wait for locks, so they must leave room for the commits that end those.
         int share = order.hasRead() || order.hasPage() || order.hasAskRoom() ? 2 : 1;
@@ -188,7 +186,7 @@ public final class EngineCoordinator implements Coordinator {
         }
         Turns turns = new Turns(engine);
         keys(order.getRead().getTurnsList()).forEach(key -> turns.want(key, order.getTicket()));
-        return turns.acquire(featureLevel, deadline)
+        return turns.acquire(deadline)
                 .thenCompose(spare -> atStart(spare, deadline, get))
                 .whenComplete((found, failure) -> {
                     if (failure != null) {

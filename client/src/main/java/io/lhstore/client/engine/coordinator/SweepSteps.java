@@ -202,7 +202,7 @@ final class SweepSteps {
         /** Additions that come back must be folded again. This node may not have heard of their combiner's definition. */
         private void notifyCombiner(byte[] row) {
             String combiner = CombinerQueues.ownerOf(row);
-            if (combiner != null && step.mayNotify(combiner)) {
+            if (combiner != null) {
                 writes.delete(Notices.trigger(combiner, Keys.encode(row, new byte[0]), start));
             }
         }
@@ -217,7 +217,7 @@ final class SweepSteps {
             // A transaction gives up its turn on a key that it does not write.
             Turns turns = writes.view().containsKey(last) ? txn.turns() : new Turns(engine);
             turns.want(last, start);
-            return turns.acquire(engine.featureLevel(), deadline)
+            return turns.acquire(deadline)
                     .thenCompose(granted -> commit())
                     .whenComplete((committed, failure) -> turns.releaseAll());
         }

@@ -119,8 +119,7 @@ public final class Backlogs {
         return new Orders(engine, CONFIRMING_MILLIS)
                 .header()
                 .handle((table, failure) -> failure != null
-                        || (table.getVersion() != 0
-                                && !witnesses.stream().allMatch(witness -> areStillIn(table.getObservers(), witness))));
+                        || !witnesses.stream().allMatch(witness -> areStillIn(table.getObservers(), witness)));
     }
 
     private static boolean remembersChanges(BucketBacklog bucket) {
@@ -246,11 +245,6 @@ public final class Backlogs {
     }
 
     private static @Nullable StoreException failure(Response response) {
-        if (response.getCode() != Response.Code.OK) {
-            return Engine.failure(response);
-        }
-        return response.hasBacklog()
-                ? null
-                : new RefusedException("observers need feature level 2: finish upgrading the nodes");
+        return response.getCode() == Response.Code.OK ? null : Engine.failure(response);
     }
 }

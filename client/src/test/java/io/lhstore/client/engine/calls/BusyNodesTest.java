@@ -37,7 +37,7 @@ class BusyNodesTest {
         script.accept("1 get a");
         assertThat(read).isCompleted();
         var unused = txn.commit(writes("a"));
-        script.expectOne("1 prewrite a");
+        script.expectPrewrites("1 prewrite a");
     }
 
     @Test

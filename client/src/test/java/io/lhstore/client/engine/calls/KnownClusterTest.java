@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Script;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Response;
@@ -58,7 +59,9 @@ class KnownClusterTest {
                     continue;
                 }
                 boolean seed = frame.getKey().equals("2");
-                Frame.Builder answer = Frame.newBuilder().setCluster(seed ? 8 : script.cluster);
+                Frame.Builder answer = Frame.newBuilder()
+                        .setSupportedLevel(FeatureLevel.SUPPORTED)
+                        .setCluster(seed ? 8 : script.cluster);
                 frame.getValue()
                         .getRequestsList()
                         .forEach(request -> answer.addResponses(

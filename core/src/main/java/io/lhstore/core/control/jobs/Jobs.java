@@ -28,8 +28,6 @@ public final class Jobs {
     /** Of each kind. Every delta of the table carries them. */
     private static final int ENDED_KEPT = 4;
 
-    private static final int ORDERS_LEVEL = 4;
-
     public final Horizons horizons;
     private final Layout layout;
     private final Roster roster;
@@ -76,7 +74,7 @@ public final class Jobs {
 
     /** Those that have left {@link #all} since the last call. Somebody may still be waiting for their end. */
     public List<ClusterJob> takeRetired() {
-        List<ClusterJob> taken = layout.featureLevel() >= ORDERS_LEVEL ? List.copyOf(retired) : List.of();
+        List<ClusterJob> taken = List.copyOf(retired);
         retired.clear();
         return taken;
     }
@@ -138,8 +136,7 @@ public final class Jobs {
 
     /** One change stops a rule and records the next of its name, so there is never none. */
     private boolean givesWay(ClusterJob.Builder rival, ClusterJob.Builder wanted) {
-        return layout.featureLevel() >= ORDERS_LEVEL
-                && isRunningRule(rival)
+        return isRunningRule(rival)
                 && !SweepPlans.goesOnWith(rival.getSweep(), wanted.getSweep().getTask());
     }
 

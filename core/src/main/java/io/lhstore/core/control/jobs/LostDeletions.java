@@ -46,7 +46,7 @@ public final class LostDeletions {
     /** For a plan that is about to be recorded, perhaps in one change with the end of a job. */
     public RecoveryPlan listedIn(RecoveryPlan plan) {
         return Deletions.listedIn(
-                plan, Stream.concat(all(), jobs.all().stream()).toList(), layout.featureLevel());
+                plan, Stream.concat(all(), jobs.all().stream()).toList());
     }
 
     /** To be called every tick, after the jobs' own review. */
@@ -77,9 +77,7 @@ public final class LostDeletions {
             }
         }
         for (ClusterJob job : jobs.all()) {
-            if (job.getRestore().getTimestamp() != 0
-                    && !Restorations.isWhole(job.getRestore())
-                    && layout.featureLevel() >= SweepPasses.TALLIES_LEVEL) {
+            if (job.getRestore().getTimestamp() != 0 && !Restorations.isWhole(job.getRestore())) {
                 extendSweeps(job);
             }
         }

@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The observers as they will be in the next change of the table. */
 public final class ObserverCatalog {
-    private static final int BIRTHS_LEVEL = 4;
     private static final int LAST_DROP_LEVEL = 5;
 
     private final Layout layout;
+
     private ObserverSet observers;
 
     public ObserverCatalog(Layout layout) {
@@ -30,9 +30,7 @@ public final class ObserverCatalog {
         String objection = objection(wanted);
         if (objection == null && !has(wanted.getName())) {
             ObserverSet.Builder next = next().addObservers(wanted);
-            if (layout.featureLevel() >= BIRTHS_LEVEL) {
-                next.putBirths(wanted.getName(), next.getVersion());
-            }
+            next.putBirths(wanted.getName(), next.getVersion());
             observers = next.build();
         }
         return objection;

@@ -34,10 +34,7 @@ public final class OldRestore {
     }
 
     public void tick(long now) {
-        if (mark == RestoreMark.ABSENT
-                || asking
-                || now < dueAt
-                || layout.featureLevel() < ReservedRows.RESTORE_MARK_LEVEL) {
+        if (mark == RestoreMark.ABSENT || asking || now < dueAt) {
             return;
         }
         if (layout.jobs().stream().anyMatch(Restorations::hasOpenedWhole)) {

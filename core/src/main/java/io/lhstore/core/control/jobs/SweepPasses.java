@@ -35,7 +35,6 @@ public final class SweepPasses implements JobKind {
     private static final int MOST_RULES = 16;
 
     static final int MOST_OTHERS = 8;
-    static final int TALLIES_LEVEL = 4;
 
     private static final long LEASE = Timestamps.ofMillis(4000);
     private static final int RENEWAL_MILLIS = 1000;
@@ -228,7 +227,7 @@ public final class SweepPasses implements JobKind {
                 .setTimestamp(timestamp)
                 .setWrittenBefore(writtenBefore)
                 .setLease(timestamp + LEASE)
-                .setTallied(layout.featureLevel() >= TALLIES_LEVEL)
+                .setTallied(true)
                 .clearPosition()
                 .clearKeysBehind()
                 .clearLapTimestamp()
@@ -274,9 +273,7 @@ public final class SweepPasses implements JobKind {
             tally.record(job);
             plan.setLease(Math.max(plan.getLease(), fresh + LEASE));
             long due = Math.max(plan.getTimestamp(), plan.getLapTimestamp()) + period(job.getSweep());
-            long expired = rule && layout.featureLevel() >= TALLIES_LEVEL && fresh >= due
-                    ? expiredBefore(plan.getTask(), fresh)
-                    : 0;
+            long expired = rule && fresh >= due ? expiredBefore(plan.getTask(), fresh) : 0;
             if (expired != 0) {
                 plan.setLapTimestamp(fresh).setLapWrittenBefore(expired);
             }

@@ -2,7 +2,6 @@ package io.lhstore.core.control.members;
 
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
-import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Report;
@@ -123,7 +122,6 @@ public final class Roster {
         return report.getVitals().getDiskStuck() ? Impairment.DISK_STUCK : Impairment.UNIMPAIRED;
     }
 
-    /** Nodes below feature level 2 would not follow these, and would hand groups back. */
     public void publishImpairments() {
         for (NodeLoad host : hosts) {
             if (host.impairment() != host.member.getImpairment() && !host.removed()) {
@@ -215,12 +213,12 @@ public final class Roster {
     /** What every member supports. One that is up counts only once it has said so, since it may have been downgraded. */
     public int featureLevel() {
         return oldestView == 0
-                ? 1
+                ? 0
                 : commonLevel(hosts.stream().filter(host -> !host.removed()).map(host -> host.member));
     }
 
     public static int commonLevel(Stream<Member> members) {
-        return FeatureLevel.of(members.mapToInt(Member::getFeatureLevel).min().orElse(0));
+        return members.mapToInt(Member::getFeatureLevel).min().orElse(0);
     }
 
     public void setState(NodeLoad host, Member.State state) {

@@ -76,10 +76,6 @@ public final class Plan {
         return indexed == Integer.MAX_VALUE;
     }
 
-    int featureLevel() {
-        return layout.featureLevel();
-    }
-
     Parameters parameters() {
         return layout.parameters();
     }

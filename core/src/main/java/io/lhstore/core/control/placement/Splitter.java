@@ -9,8 +9,6 @@ import io.lhstore.protocol.wire.Placement;
 public final class Splitter {
     /** Every node and client holds the table, at 29 bytes a bucket. Larger buckets are the better way on from here. */
     public static final int MOST_BUCKETS = 1 << 24;
-    /** Below feature level 2, the whole table must fit in one frame. */
-    static final int MOST_UNPAGED_BUCKETS = 1_000_000;
 
     private final Plan plan;
     private final Settings settings;
@@ -33,10 +31,7 @@ public final class Splitter {
         long early =
                 Math.min(enoughToSpread(nodes, settings), plan.totalBytes() / settings.get(Setting.EARLY_SPLIT_BYTES));
         // If the data has shrunk since a split was ordered, those before it must still be made.
-        wanted = Math.clamp(
-                Math.max((long) byLoad, early),
-                plan.extent(),
-                plan.featureLevel() >= 2 ? MOST_BUCKETS : MOST_UNPAGED_BUCKETS);
+        wanted = Math.clamp(Math.max((long) byLoad, early), plan.extent(), MOST_BUCKETS);
 
         int level = Lh.level(plan.image());
         int atOnce = Math.max(settings.getInt(Setting.SPLITS_AT_ONCE), nodes);

@@ -18,9 +18,6 @@ import org.slf4j.LoggerFactory;
 public final class Excuses {
     private static final Logger LOG = LoggerFactory.getLogger(Excuses.class);
 
-    private static final int FEATURE_LEVEL = 3;
-    private static final int DATED_LEVEL = 4;
-
     /** Every change of the table lists them all. */
     private static final int MOST = 1024;
 
@@ -58,16 +55,16 @@ public final class Excuses {
         for (int bucket = heard.nextClearBit(0); bucket < plan.extent(); bucket = heard.nextClearBit(bucket + 1)) {
             Placement placement = plan.find(bucket);
             if (placement != null) {
-                Excusal.Bucket.Builder entry =
-                        Excusal.Bucket.newBuilder().setNumber(bucket).setLevel(placement.getLevel());
-                silent.add((layout.featureLevel() >= DATED_LEVEL ? entry.setSince(safe) : entry).build());
+                silent.add(Excusal.Bucket.newBuilder()
+                        .setNumber(bucket)
+                        .setLevel(placement.getLevel())
+                        .setSince(safe)
+                        .build());
             }
         }
         heard.clear();
         windowBegan = now;
-        if (silent.isEmpty()
-                || excusal.getBucketsCount() + silent.size() > MOST
-                || layout.featureLevel() < FEATURE_LEVEL) {
+        if (silent.isEmpty() || excusal.getBucketsCount() + silent.size() > MOST) {
             return false;
         }
         LOG.info(

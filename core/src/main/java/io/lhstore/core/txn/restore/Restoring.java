@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * call that began before it is answered after it. A bucket's steps only go forward, however old its leader's table is.
  */
 public final class Restoring {
-    private static final int SERVED_LEVEL = 4;
 
     private final Bucket bucket;
     private final Availability availability;
@@ -110,8 +109,7 @@ public final class Restoring {
     /** Whether it is a whole restore, and the bucket had all its data when that began. */
     private boolean hasServedUntil(ClusterJob job) {
         RestoreStep last = availability.step();
-        return context.layout.featureLevel() >= SERVED_LEVEL
-                && Restorations.isWhole(job.getRestore())
+        return Restorations.isWhole(job.getRestore())
                 && (last.getRound() < job.getId() ? !availability.isClosed() : last.getServed() && !last.getLost());
     }
 

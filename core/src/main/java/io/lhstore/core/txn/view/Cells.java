@@ -39,8 +39,6 @@ public final class Cells {
     /** Nodes have room for a transaction's longer keys in its locks, but not again in the requests and entries that end them. */
     private static final int SHORT_KEY_BYTES = 1024;
 
-    private static final int UNLOCK_LEVEL = 4;
-
     public final Proposals proposals;
     public final Turns turns;
 
@@ -241,7 +239,7 @@ public final class Cells {
             return cell.lastBatch;
         }
         long lock = cell.isLockedBy(start) ? cell.lockNumber() : 0;
-        BucketCommand command = lock != 0 && isLong(cell.key) && context.layout.featureLevel() >= UNLOCK_LEVEL
+        BucketCommand command = lock != 0 && isLong(cell.key)
                 ? new BucketCommand.Unlock(start, lock)
                 : new BucketCommand.Rollback(cell.key, start, lock);
         return conclude(cell, command, start, 0, null, deciding);

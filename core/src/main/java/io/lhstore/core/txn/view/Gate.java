@@ -14,8 +14,6 @@ import io.lhstore.protocol.wire.Table;
 
 /** Refuses the reads and prewrites that a bucket's rows can't answer for. What ends a transaction always passes. */
 public final class Gate {
-    /** Until then, older leaders would serve such a bucket anyway, and no refill could end its wait. */
-    private static final int LEFT_EMPTY_LEVEL = 4;
 
     private final Bucket bucket;
     private final Availability availability;
@@ -39,7 +37,7 @@ public final class Gate {
 
     /** Whether it may have lost its data in a recovery of 0.2.0, and has yet to log that it awaits them. */
     public boolean isLeftEmpty() {
-        return bucket.isLeftEmpty() && context.layout.featureLevel() >= LEFT_EMPTY_LEVEL;
+        return bucket.isLeftEmpty();
     }
 
     private boolean isHalfRestored() {

@@ -18,7 +18,6 @@ import io.lhstore.protocol.Timestamps;
  * to F + span, its <em>floor</em>. A deposed leader that still answers therefore misses no commit.
  */
 public final class Lease {
-    private static final int FEATURE_LEVEL = 2;
 
     /** A bucket that has not been read for this long renews its lease no more. */
     private static final long KEPT_MILLIS = 10_000;
@@ -65,7 +64,7 @@ public final class Lease {
 
     /** Whether a read at this snapshot may be answered with no round. If not, it must {@link #confirm}. */
     public boolean covers(long snapshot) {
-        if (span == 0 || context.layout.featureLevel() < FEATURE_LEVEL) {
+        if (span == 0) {
             return false;
         }
         if (!isKept() && !tenure.leases().takePlace()) {

@@ -9,14 +9,11 @@ import org.junit.jupiter.api.Test;
 
 class ObserverCatalogTest {
     @Test
-    void theLeaderThatEndsAnUpgradeRecordsBirthsFromThenOn() {
+    void birthsAreRecordedInAnOlderTableToo() {
         Layout layout = new Layout();
         layout.apply(Table.newBuilder().setVersion(1).setFeatureLevel(3).build());
         ObserverCatalog catalog = new ObserverCatalog(layout);
-        catalog.define(ObserverDefinition.newBuilder().setName("before").build());
 
-        layout.apply(
-                layout.since(1).toBuilder().setVersion(2).setFeatureLevel(4).build());
         catalog.define(ObserverDefinition.newBuilder().setName("after").build());
 
         assertThat(catalog.observers().getBirthsMap()).containsOnlyKeys("after");

@@ -2,7 +2,6 @@ package io.lhstore.core.control.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.RestorePlan;
@@ -23,7 +22,7 @@ class OldRestoreTest {
     })
     void aMarkMeansNothingOnlyAfterAWholeRestoreByALaterRelease(
             ClusterJob.State state, RestorePlan.Phase phase, boolean refill, boolean absent) {
-        Table.Builder table = Table.newBuilder().setVersion(1).setFeatureLevel(ReservedRows.RESTORE_MARK_LEVEL);
+        Table.Builder table = Table.newBuilder().setVersion(1);
         var plan = table.addJobsBuilder()
                 .setState(state)
                 .getRestoreBuilder()
