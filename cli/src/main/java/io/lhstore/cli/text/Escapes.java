@@ -17,6 +17,9 @@ public final class Escapes {
             Pattern.compile("\\s*+(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"|'([^']*+)'|([^\\s\"']\\S*+))(?:\\s++|$)");
     private static final Pattern ESCAPE = Pattern.compile("\\\\(x\\p{XDigit}{2}|.)");
 
+    /** Text that is pasted from a document has these for spaces and quotes, so its words would fall into other places. */
+    private static final Pattern LOOKALIKE = Pattern.compile("\u00a0|^[“‘„]");
+
     private Escapes() {}
 
     /** Leaves printable UTF-8 as it is, and writes the rest as {@code \t \n \r \\} or {@code \xNN}. */
@@ -47,12 +50,23 @@ public final class Escapes {
             if (!word.region(at, line.length()).lookingAt()) {
                 throw new BadInputException("the quote at column " + (at + 1) + " must be closed, and a space follow");
             }
+            if (word.group(3) != null) {
+                refuseLookalikes(line, word.start(3), word.end(3));
+            }
             words.add(
                     word.group(1) != null
                             ? unescape(word.group(1))
                             : word.group(word.group(2) != null ? 2 : 3).getBytes(UTF_8));
         }
         return words;
+    }
+
+    private static void refuseLookalikes(String line, int start, int end) {
+        Matcher found = LOOKALIKE.matcher(line).region(start, end);
+        if (found.find()) {
+            throw new BadInputException("the %s at column %d is ambiguous: type a plain one, or put the word in quotes"
+                    .formatted(found.group().equals("\u00a0") ? "no-break space" : "curly quote", found.start() + 1));
+        }
     }
 
     /** Undoes {@link #escape}. */

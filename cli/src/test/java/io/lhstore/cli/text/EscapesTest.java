@@ -40,6 +40,17 @@ class EscapesTest {
     }
 
     @Example
+    void whatOnlyLooksLikeASpaceOrAQuoteMustBeQuoted() {
+        assertThatThrownBy(() -> Escapes.words("put bob note\u00a0hello"))
+                .hasMessageContaining("no-break space at column 13");
+        assertThatThrownBy(() -> Escapes.words("put bob “a b”")).hasMessageContaining("curly quote");
+        assertThatThrownBy(() -> Escapes.words("put bob ‘a b’")).hasMessageContaining("curly quote");
+        assertThat(Escapes.words("'1\u00a0€' \"“a”\" it’s"))
+                .map(word -> new String(word, UTF_8))
+                .containsExactly("1\u00a0€", "“a”", "it’s");
+    }
+
+    @Example
     void mistakesAreNamed() {
         assertThatThrownBy(() -> Escapes.words("put \"a")).hasMessageContaining("quote at column 5");
         assertThatThrownBy(() -> Escapes.words("\"\\q\"")).hasMessageContaining("unknown escape \\q");
