@@ -1,5 +1,6 @@
 package io.lhstore.core.bucket;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Shelved;
 import io.lhstore.protocol.wire.ObserverDefinition;
@@ -110,11 +111,18 @@ public final class ObserverHistory {
         review();
     }
 
-    void stamp(long throughSerial, long timestamp) {
-        changes.replaceAll(change -> change.getTimestamp() == UNSTAMPED && change.getSerial() <= throughSerial
-                ? change.toBuilder().setTimestamp(timestamp).build()
-                : change);
+    /** Returns the pages of the ledger that end then. */
+    List<ByteString> stamp(long throughSerial, long timestamp) {
+        List<ByteString> pages = new ArrayList<>();
+        changes.replaceAll(change -> {
+            if (change.getTimestamp() != UNSTAMPED || change.getSerial() > throughSerial) {
+                return change;
+            }
+            pages.addAll(change.getPagesList());
+            return change.toBuilder().setTimestamp(timestamp).clearPages().build();
+        });
         review();
+        return pages;
     }
 
     /** Each drop that is not yet stamped may have rows from now on. */

@@ -220,7 +220,7 @@ public final class Pending implements BucketListener {
             shelf.setLimit(order.getLimit());
         }
         if (order.hasStamp()) {
-            shelf.history().stamp(order.getStamp().getSerial(), order.getStamp().getTimestamp());
+            shelf.stamp(order.getStamp().getSerial(), order.getStamp().getTimestamp());
             shelf.history().forgetBelow(order.getStamp().getSafePoint());
         }
         for (ByteString key : order.getTakeBack().getNoticesList()) {
@@ -313,8 +313,12 @@ public final class Pending implements BucketListener {
         observers = newer;
         runs.keySet().retainAll(kept);
         searched.retainAll(kept);
+        List<ByteString> pages = new ArrayList<>();
         for (Notification dropped : removeAll(notification -> !kept.contains(notification.observer()))) {
-            if (dropped.isPage()) {
+            // Below feature level 5 no drop is recorded, and replicas take a page out of earlier snapshots too.
+            if (dropped.isPage() && shelf.isInUse() && newer.getLastDrop() != 0) {
+                pages.add(dropped.notice());
+            } else if (dropped.isPage()) {
                 rows.change(new RowChange.Version(dropped.notice(), dropped.last, dropped.last + 1, null));
             } else if (shelf.isInUse()) {
                 shelf.put(dropped);
@@ -323,7 +327,8 @@ public final class Pending implements BucketListener {
         if (shelf.isInUse()) {
             older.getObserversList().stream()
                     .filter(observer -> !kept.contains(observer.getName()))
-                    .forEach(observer -> shelf.dropped(observer, older.getBirthsOrDefault(observer.getName(), 0)));
+                    .forEach(observer ->
+                            shelf.dropped(observer, older.getBirthsOrDefault(observer.getName(), 0), pages));
             newer.getObserversList().stream()
                     .filter(observer -> !kept.contains(observer.getName())
                             || !older.getObserversList().contains(observer))

@@ -198,15 +198,23 @@ public final class Shelf {
         history.add(ShelfState.Change.newBuilder().setDefinition(observer), ++serial);
     }
 
-    /** Its rows stay until the leader's survey discards them. */
-    void dropped(ObserverDefinition observer, long birth) {
+    /** Its rows stay until the leader's survey discards them, and those of these pages that are its own until the stamp. */
+    void dropped(ObserverDefinition observer, long birth, List<ByteString> pages) {
         history.add(
                 ShelfState.Change.newBuilder()
                         .setDefinition(observer)
                         .setDropped(true)
                         .setBirth(birth)
+                        .addAllPages(pages.stream()
+                                .filter(page -> Notices.observer(page).equals(observer.getName()))
+                                .toList())
                         .setLeftovers(stocks.remove(observer.getName()) != null),
                 ++serial);
+    }
+
+    void stamp(long throughSerial, long timestamp) {
+        history.stamp(throughSerial, timestamp)
+                .forEach(page -> rows.change(new RowChange.Version(page, timestamp - 1, timestamp, null)));
     }
 
     void discard(Shelved row) {
@@ -240,6 +248,8 @@ public final class Shelf {
     ShelfState splitOff() {
         estimated |= !stocks.isEmpty();
         ShelfState.Builder child = save().toBuilder();
+        // The ledger is at the first position, which stays here.
+        child.getChangesBuilderList().forEach(ShelfState.Change.Builder::clearPages);
         for (ShelfState.Stock.Builder half : child.getStocksBuilderList()) {
             half.setCount(half.getCount() / 2);
             stock(half.getObserver()).count -= half.getCount();
