@@ -42,6 +42,7 @@ the [manual](../README.md#manual) describes the product.
 - [Beyond a million buckets](table-pages.md)
 - [Founding a cluster at full size](founding-at-size.md)
 - [Who a node is, and whom it may join](identity.md)
+- [Working with one release back](one-release-back.md)
 - [The feature level](feature-level.md)
 - [Full and stuck disks](bad-disks.md)
 - [Who may use the reserve](reserve.md)
