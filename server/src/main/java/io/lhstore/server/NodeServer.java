@@ -5,12 +5,10 @@ import io.lhstore.client.Store;
 import io.lhstore.client.engine.coordinator.EngineCoordinator;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Environment;
-import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.node.MisconfiguredException;
 import io.lhstore.core.node.Node;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
-import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.server.loop.NodeLoop;
 import io.lhstore.server.loop.ThreadWorkers;
@@ -29,9 +27,7 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.security.SecureRandom;
-import java.time.Instant;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -59,15 +55,17 @@ final class NodeServer {
     private final NodeLoop loop = new NodeLoop();
     private final ThreadWorkers workers;
     private final NettyNetwork network;
+    private final DamagedDataWatch damagedData;
 
     private NodeServer(NodeConfig config, DataFolder folder) {
         this.config = config;
         this.folder = folder;
         this.workers = new ThreadWorkers(loop, config.memory().readThreads(), metrics::workTook);
         this.network = new NettyNetwork(loop, config.network(), metrics::requestTook);
+        this.damagedData = new DamagedDataWatch(folder, config.settings().get(Setting.ERASE_MILLIS));
     }
 
-    /** Serves until something fails, and throws that. Damaged data is set aside, and the node boots again. */
+    /** Serves until something fails, and throws that. Damaged data is repaired or set aside, and the node boots again. */
     static void run(NodeConfig config) throws IOException {
         boolean fits = Rehearsal.provesRoom(config);
         if (!config.memory().isSmall()) {
@@ -82,10 +80,14 @@ final class NodeServer {
                 }
                 new NodeServer(config, folder).serve();
             } catch (DamagedException damage) {
-                LOG.warn(
-                        "the data is damaged ({}): moved it to {}, and starting again as an empty disk",
-                        damage.getMessage(),
-                        DataFolder.setAside(config.data()));
+                if (DataFolder.repair(config.data())) {
+                    LOG.warn("repaired damaged data ({}), and starting again", damage.getMessage());
+                } else {
+                    LOG.warn(
+                            "the data is damaged ({}): moved it to {}, and starting again as an empty disk",
+                            damage.getMessage(),
+                            DataFolder.setAside(config.data()));
+                }
             }
         }
     }
@@ -130,6 +132,7 @@ final class NodeServer {
             if (failure instanceof DamagedException) {
                 loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
                 monitor.thenAccept(Monitor::close).getNow(null);
+                damagedData.close();
                 folder.close();
                 workers.close();
             }
@@ -169,22 +172,12 @@ final class NodeServer {
         long period = settings.get(Setting.TICK_MILLIS);
         loop.scheduleWithFixedDelay(() -> loop.guard(tick), period, period, TimeUnit.MILLISECONDS);
 
-        long eighth = settings.get(Setting.ERASE_MILLIS) / 8;
-        loop.scheduleWithFixedDelay(
-                () -> loop.guard(() -> reviewDamaged(node, Instant.now().minusMillis(6 * eighth))),
-                Math.min(eighth, 60_000),
-                Math.min(eighth, 60_000),
-                TimeUnit.MILLISECONDS);
-
-        loop.scheduleWithFixedDelay(
-                () -> loop.guard(() -> {
-                    if (node.needsRoomOfDamagedData()) {
-                        eraseDamaged(node, Instant.MAX);
-                    }
-                }),
-                1,
-                1,
-                TimeUnit.SECONDS);
+        Runnable review = () -> {
+            node.observeDamagedAge(damagedData.ageMillis());
+            damagedData.review(node.refill());
+        };
+        long reviewMillis = Math.min(settings.get(Setting.ERASE_MILLIS) / 8 + 1, 1000);
+        loop.scheduleWithFixedDelay(() -> loop.guard(review), 0, reviewMillis, TimeUnit.MILLISECONDS);
 
         LiveProcess process = new LiveProcess(metrics, network);
         loop.scheduleWithFixedDelay(process::mark, 0, LiveProcess.MARK_SECONDS, TimeUnit.SECONDS);
@@ -194,8 +187,8 @@ final class NodeServer {
         NodeErrands errands = new NodeErrands(
                 config.self().getAddress(), this::client, ThreadPriority.BACKGROUND.threads("lhstore-errand"));
         loop.scheduleWithFixedDelay(errands::sweep, 1, 1, TimeUnit.SECONDS);
-        ProcessSurroundings surroundings =
-                new ProcessSurroundings(process, errands, config.network().tls());
+        ProcessSurroundings surroundings = new ProcessSurroundings(
+                process, errands, damagedData, config.network().tls());
         node.surroundWith(surroundings);
         node.coordinateWith(EngineCoordinator::new);
         Monitor monitor = new Monitor(
@@ -222,29 +215,6 @@ final class NodeServer {
             ServiceManager.sayReady(loop);
         }));
         return monitor;
-    }
-
-    /** It holds values that may be deleted by now. But until the node is refilled, it may be the only copy of others. */
-    private void reviewDamaged(Node node, Instant before) {
-        NodeInfo info = node.inspect(Request.Inspect.getDefaultInstance());
-        eraseDamaged(node, info.getCluster() != 0 && !info.getRefilling() ? before : Instant.MIN);
-    }
-
-    private void eraseDamaged(Node node, Instant before) {
-        workers.run(
-                Lane.BULK,
-                () -> {
-                    Optional<Instant> since = Optional.empty();
-                    try {
-                        since = folder.damagedSince();
-                        folder.eraseDamaged(before);
-                        since = folder.damagedSince();
-                    } catch (IOException e) {
-                        LOG.warn("cannot delete the damaged data: {}", e.toString());
-                    }
-                    return since.map(at -> at.until(Instant.now()).toMillis()).orElse(0L);
-                },
-                node::observeDamagedAge);
     }
 
     /** On SIGTERM. It hangs up first, since Linux closes a process's sockets only after freeing its memory. */

@@ -18,9 +18,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** What a real node's process adds to the node: its figures, errands, and a watch on the certificates. */
+/** What a real node's process adds to the node: its figures, errands, and a watch on the certificates and on damaged data. */
 record ProcessSurroundings(
-        LiveProcess process, NodeErrands errands, @Nullable Tls tls) implements Surroundings {
+        LiveProcess process,
+        NodeErrands errands,
+        DamagedDataWatch damagedData,
+        @Nullable Tls tls) implements Surroundings {
     private static final Duration NOTICE = Duration.ofDays(30);
 
     @Override
@@ -35,7 +38,7 @@ record ProcessSurroundings(
 
     @Override
     public List<String> warnings() {
-        List<String> warnings = new ArrayList<>();
+        List<String> warnings = new ArrayList<>(damagedData.warnings());
         if (tls != null) {
             Instant soon = Instant.now().plus(NOTICE);
             Instant own = tls.certificate().getNotAfter().toInstant();

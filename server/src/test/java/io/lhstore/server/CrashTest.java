@@ -98,6 +98,33 @@ class CrashTest {
     }
 
     @Test
+    void aFlippedBitInEveryLogAndManifestCostsNothingBesideADeadNode() throws Exception {
+        up(LocalCluster.Options.forTests().nodes(3).set(Map.of("trust-disk", "1")));
+        Writers writers = new Writers(store);
+        writers.awaitCommits(300);
+        cluster.kill(3);
+        writers.awaitCommits(100);
+        List.of(1, 2).forEach(cluster::kill);
+        for (int node : List.of(1, 2)) {
+            try (Stream<Path> files = Files.walk(cluster.data(node).resolve("current"))) {
+                for (Path file : files.toList()) {
+                    if (file.getFileName().toString().matches(".*\\.segment|MANIFEST.*")) {
+                        byte[] bytes = Files.readAllBytes(file);
+                        bytes[30] ^= 4;
+                        Files.write(file, bytes);
+                    }
+                }
+            }
+        }
+        List.of(1, 2).forEach(cluster::start);
+        assertThat(cluster.data(1).resolve("damaged")).doesNotExist();
+        assertThat(cluster.data(2).resolve("damaged")).doesNotExist();
+        writers.awaitCommits(100);
+        cluster.start(3);
+        check(writers);
+    }
+
+    @Test
     void timestampsOnlyGrowWhenTheOracleIsKilledOrPaused() {
         up(LocalCluster.Options.forTests().nodes(3));
         AtomicLong highest = new AtomicLong();

@@ -3,10 +3,13 @@ package io.lhstore.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.HoldOrder;
+import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.world.Disk;
@@ -389,12 +392,47 @@ class ReserveTest extends Script {
         full.start();
         for (int second = 0; second < 10; second++) {
             seconds(1);
-            assertThat(full.needsRoomOfDamagedData()).isFalse();
+            assertThat(full.refill().isSafe()).isFalse();
         }
 
         heal.run();
-        eventually("the others are safe", full::needsRoomOfDamagedData);
+        eventually("the others are safe", () -> full.refill().isSafe());
+        assertThat(full.refill().needsRoom()).isTrue();
         assertThat(full.inspect().getRefilling()).isTrue();
         full.disk().log().setFull(false);
+    }
+
+    @Test
+    void damagedDataGivesWayWhileAllWritesWaitForRoom() {
+        controlNodes = 0;
+        start(3, 1);
+        putRows(1000);
+        Host full = followers(0).getFirst();
+        restartEmpty(full);
+        until("the refill begins", () -> full.inspect().getRefilling());
+        full.hang(List.of(Lane.LOG, Lane.WRITE, Lane.BULK));
+        full.disk().log().setOutOfRoom(true);
+
+        eventually("it may go", () -> full.refill().isSafe() && full.refill().needsRoom());
+        assertThat(replica(full, Groups.ORACLE).filter(NodeInfo.Replica::getProven))
+                .isEmpty();
+        full.disk().log().setOutOfRoom(false);
+        full.hang(List.of());
+    }
+
+    @Test
+    void damagedDataStaysWhileNobodyElseHasOneOfItsBuckets() {
+        start(3, 1);
+        putRows(100);
+        Host host = leader(0);
+        List<Host> others = followers(0);
+        others.forEach(Host::crash);
+        restartEmpty(host);
+        seconds(20);
+        assertThat(host.refill().generation()).isNotZero();
+        assertThat(host.refill().isSafe()).isFalse();
+
+        others.forEach(Host::start);
+        eventually("it is refilled", () -> host.refill().isSafe());
     }
 }

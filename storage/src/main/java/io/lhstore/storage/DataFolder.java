@@ -11,17 +11,16 @@ import io.lhstore.storage.log.LogEnd;
 import io.lhstore.storage.log.SegmentedLog;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.os.UnusableFolderException;
+import io.lhstore.storage.parity.ParityFile;
+import io.lhstore.storage.parity.ParityKeeper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.security.SecureRandom;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,18 +34,21 @@ public final class DataFolder implements AutoCloseable {
     private static final String BALLAST = "ballast";
     private static final String CURRENT = "current";
     private static final String CREATING = "creating";
-    private static final String DAMAGED = "damaged";
     private static final String LOG = "log";
     private static final String LOG_END = "LOG_END";
 
     /** Older folders do not say where their log ends. */
     private static final int FIRST_FORMAT_WITH_LOG_END = 4;
 
+    /** RocksDB takes some damage to its manifest for a torn end, and deletes tables. Larger files wait for a failed check. */
+    private static final long CHECKED_AT_START_BYTES = 32 << 20;
+
     private final Lock lock;
     private final boolean wasEmpty;
     private final Disk disk;
     private final SegmentedLog log;
     private final RocksRows rows;
+    private final ParityKeeper parityKeeper;
 
     private DataFolder(Lock lock, long memoryBytes, long reserveBytes) throws IOException {
         this.lock = lock;
@@ -69,7 +71,10 @@ public final class DataFolder implements AutoCloseable {
             new FormatFile(FormatFile.VERSION, format.salt()).write(current);
         }
         log = new SegmentedLog(current.resolve(LOG), current.resolve(LOG_END), format.salt(), disk);
+        ParityFile parity = new ParityFile(current);
+        parity.repair(CHECKED_AT_START_BYTES);
         rows = RocksRows.open(current, memoryBytes, disk);
+        parityKeeper = new ParityKeeper(parity, rows::vitalFiles);
     }
 
     /**
@@ -79,7 +84,7 @@ public final class DataFolder implements AutoCloseable {
      * @param reserveBytes the free space that garbage must leave alone
      * @throws UnusableFolderException with a message for the user, if the folder is foreign or of an unknown format
      * @throws IOException if it is in use, or the disk fails
-     * @throws DamagedException if its contents fail a check; see {@link #setAside}
+     * @throws DamagedException if its contents fail a check; see {@link #repair} and {@link #setAside}
      */
     public static DataFolder open(Path folder, long memoryBytes, long reserveBytes) throws IOException {
         if (memoryBytes < MIN_MEMORY_BYTES) {
@@ -94,38 +99,32 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
+    /** Repairs what {@link ParityFile its parity} can in a closed folder. Returns whether it changed anything. */
+    public static boolean repair(Path folder) throws IOException {
+        try (Lock lock = Lock.take(folder)) {
+            return new ParityFile(lock.folder.resolve(CURRENT)).repair(Long.MAX_VALUE);
+        }
+    }
+
     /**
-     * Moves the contents of a closed folder out of the way in one atomic step, so that it next opens as empty. They
-     * replace any that were set aside earlier.
+     * Moves the contents of a closed folder out of the way in one atomic step, so that it next opens as empty.
      *
      * @return where they are now
      */
     public static Path setAside(Path folder) throws IOException {
         try (Lock lock = Lock.take(folder)) {
-            Path damaged = lock.folder.resolve(DAMAGED);
-            if (Files.exists(lock.folder.resolve(CURRENT))) {
-                Disk.deleteTree(damaged);
-                Files.setLastModifiedTime(lock.folder.resolve(CURRENT), FileTime.from(Instant.now()));
-                Files.move(lock.folder.resolve(CURRENT), damaged, ATOMIC_MOVE);
-                Disk.sync(lock.folder);
-            }
-            return damaged;
+            return DamagedData.setAside(lock.folder.resolve(CURRENT)).path();
         }
     }
 
-    /** When the damaged data was {@linkplain #setAside set aside}, if there is any. */
-    public Optional<Instant> damagedSince() throws IOException {
-        Path damaged = lock.folder.resolve(DAMAGED);
-        return Files.exists(damaged)
-                ? Optional.of(Files.getLastModifiedTime(damaged).toInstant())
-                : Optional.empty();
+    /** All that was {@linkplain #setAside set aside}, and is still there. */
+    public List<DamagedData> damagedData() throws IOException {
+        return DamagedData.in(lock.folder);
     }
 
-    /** Deletes what was set aside before that time. */
-    public void eraseDamaged(Instant before) throws IOException {
-        if (damagedSince().filter(before::isAfter).isPresent()) {
-            Disk.deleteTree(lock.folder.resolve(DAMAGED));
-        }
+    /** See {@link DamagedData#belongsTo}. */
+    public void label(long generation) throws IOException {
+        DamagedData.label(lock.folder.resolve(CURRENT), generation);
     }
 
     public Log log() {
@@ -153,6 +152,7 @@ public final class DataFolder implements AutoCloseable {
     @Override
     public void close() {
         disk.stopWaiting();
+        parityKeeper.close();
         try (lock;
                 log) {
             rows.close();

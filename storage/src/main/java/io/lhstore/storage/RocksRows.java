@@ -19,6 +19,7 @@ import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.NativeLibrary;
 import io.lhstore.storage.rocks.State;
+import io.lhstore.storage.rocks.VitalFiles;
 import io.lhstore.storage.rows.CheckpointFiles;
 import io.lhstore.storage.rows.Clears;
 import io.lhstore.storage.rows.DeadRanges;
@@ -41,6 +42,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -320,6 +322,12 @@ final class RocksRows implements Rows, AutoCloseable {
         boolean isLate = staging.drainAge().compareTo(LONGEST_WRITE) > 0
                 || database.flushAge().compareTo(LONGEST_WRITE) > 0;
         return isLate ? "RocksDB has not finished a write for a minute" : null;
+    }
+
+    /** Those that a start needs, and that hold nothing which a peer could supply. */
+    List<Path> vitalFiles() {
+        return database.call(() -> Stream.concat(VitalFiles.of(database).stream(), staging.checkpoints.paths().stream())
+                .toList());
     }
 
     Map<String, Long> metrics() {

@@ -217,6 +217,7 @@ class DataFolderTest {
     @Test
     void writesThePinnedTableFormatAndRefusesANewerOne() throws IOException {
         fill();
+        Files.delete(files("PARITY").getFirst());
         Path table = files(".*\\.sst").getFirst();
         byte[] intact = Files.readAllBytes(table);
         assertThat(intact[intact.length - 12]).isEqualTo((byte) 7);
@@ -239,10 +240,25 @@ class DataFolderTest {
     }
 
     @Test
+    void aSecondDamageKeepsWhatTheFirstSetAside() throws IOException {
+        fill();
+        Path first = DataFolder.setAside(path);
+        folder.reopen(path);
+        folder.close();
+        Path second = DataFolder.setAside(path);
+        assertThat(folder.reopen(path).damagedData()).map(DamagedData::path).containsExactly(first, second);
+        folder.close();
+        copyTree(first, path.resolve("current"));
+        assertThat(folder.reopen(path).rows().checkpoint()).isEqualTo(CHECKPOINT);
+    }
+
+    @Test
     void anOldLogBesideNewRowsIsDamage() throws IOException {
         fill();
         Path log = files("log").getFirst();
         copyTree(log, scratch.resolve("old"));
+        Path end = files("LOG_END").getFirst();
+        byte[] oldEnd = Files.readAllBytes(end);
         DataFolder open = folder.reopen(path);
         replay(open.log(), 1);
         open.log().append(batch(2, 100));
@@ -250,6 +266,8 @@ class DataFolderTest {
         open.rows().flush();
         folder.close();
         copyTree(scratch.resolve("old"), log);
+        assertThatThrownBy(() -> replay(folder.reopen(path).log(), 1)).isInstanceOf(DamagedException.class);
+        Files.write(end, oldEnd);
         assertThatThrownBy(this::checkContents).isInstanceOf(DamagedException.class);
     }
 
@@ -330,6 +348,7 @@ class DataFolderTest {
     @ValueSource(strings = {".*\\.sst", ".*\\.values", "MANIFEST.*", "CURRENT"})
     void aFlippedBitIsDamageOrHarmless(String pattern) throws IOException {
         fill();
+        Files.delete(files("PARITY").getFirst());
         Path intact = scratch.resolve("intact");
         copyTree(path, intact);
         Random random = new Random(3);

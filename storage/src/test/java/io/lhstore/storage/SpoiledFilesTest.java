@@ -16,6 +16,7 @@ import io.lhstore.core.io.RowChange.SaveCheckpoint;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.os.FaultyDisk;
+import io.lhstore.storage.parity.ParityFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -132,15 +133,43 @@ class SpoiledFilesTest {
     }
 
     @Test
-    void aFlippedBitInTheLastBatchIsDamage() throws IOException {
+    void aLostSectorInTheLastBatchIsDamage() throws IOException {
         String last = new String(batch(BATCHES, BATCH_BYTES).toByteArray(), ISO_8859_1);
         for (Map.Entry<Path, byte[]> file : intact.entrySet()) {
             int at = new String(file.getValue(), ISO_8859_1).indexOf(last);
             if (at >= 0) {
-                FaultyDisk.flipBit(file.getKey(), at + BATCH_BYTES / 2, 0);
+                FaultyDisk.overwrite(file.getKey(), at + BATCH_BYTES / 2, new byte[4096]);
             }
         }
-        assertThatThrownBy(() -> assertHoldsEveryCommit("a flip")).isInstanceOf(DamagedException.class);
+        assertThatThrownBy(() -> assertHoldsEveryCommit("a lost sector")).isInstanceOf(DamagedException.class);
+    }
+
+    /** RocksDB would take a record that seems to reach beyond the file for a torn one, and delete its tables. */
+    @Test
+    void aFlippedBitInTheLengthOfAManifestsRecordCostsNothing() throws IOException {
+        Path manifest = manifest();
+        ByteBuffer records = ByteBuffer.wrap(Files.readAllBytes(manifest)).order(ByteOrder.LITTLE_ENDIAN);
+        for (int at = 0; at < records.limit(); at += 7 + records.getShort(at + 4)) {
+            FaultyDisk.flipBit(manifest, at + 5, 5);
+            assertHoldsEveryCommit("a flip at " + at);
+            mend();
+        }
+    }
+
+    @Test
+    void aFlippedBitInEachTableWithACheckpointCostsNothing() throws IOException {
+        for (double share : new double[] {0, 0.1, 0.5, 0.999}) {
+            List<Path> tables = intact.keySet().stream()
+                    .filter(file -> file.toString().endsWith(".sst"))
+                    .filter(file -> new String(intact.get(file), ISO_8859_1).contains("state"))
+                    .toList();
+            assertThat(tables).isNotEmpty();
+            for (Path table : tables) {
+                FaultyDisk.flipBit(table, (long) (share * (double) Files.size(table)), 3);
+            }
+            assertHoldsEveryCommit("flips at " + share);
+            mend();
+        }
     }
 
     private Path manifest() throws IOException {
@@ -170,10 +199,11 @@ class SpoiledFilesTest {
 
     /** A record has a checksum (4), a length (2) and a type (1). At some types RocksDB's reader never moves on. */
     @Test
-    void aFlippedBitInTheTypeOfAManifestsRecordIsDamage() throws IOException {
+    void withoutItsParityAFlippedBitInTheTypeOfAManifestsRecordIsDamage() throws IOException {
         Path manifest = manifest();
         ByteBuffer records = ByteBuffer.wrap(Files.readAllBytes(manifest)).order(ByteOrder.LITTLE_ENDIAN);
         for (int at = 0; at < records.limit(); at += 7 + records.getShort(at + 4)) {
+            Files.delete(path.resolve("current").resolve(ParityFile.NAME));
             FaultyDisk.flipBit(manifest, at + 6, 2);
             assertThatThrownBy(() -> folder.reopen(path)).isInstanceOf(DamagedException.class);
             mend();

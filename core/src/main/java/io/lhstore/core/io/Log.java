@@ -8,8 +8,8 @@ public interface Log {
     /**
      * Called once, first. Gives the batches after {@code sequence} in order, durable, and cuts off a torn last one.
      *
-     * @throws DamagedException if a batch before the last is unreadable, or any after {@code sequence} was dropped,
-     *     or the log ends before {@code sequence}
+     * @throws DamagedException if an acknowledged batch after {@code sequence} is unreadable or was dropped, or the
+     *     log ends before {@code sequence}
      */
     void replay(long sequence, Consumer<LogBatch> reader);
 
@@ -32,4 +32,9 @@ public interface Log {
 
     /** The space that is left on the disk. Any thread may ask. */
     long freeBytes();
+
+    /** Whether some write to the disk is waiting for room. It never waits, so the node's thread may ask. */
+    default boolean isOutOfRoom() {
+        return false;
+    }
 }

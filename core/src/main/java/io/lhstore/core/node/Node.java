@@ -229,9 +229,12 @@ public final class Node {
         return info.build();
     }
 
-    /** Whether the disk is full, and no group has any use for what an earlier disk of this node held. */
-    public boolean needsRoomOfDamagedData() {
-        return context.disk.isFull() && membership.isMember() && replicas.fullDisks.areAllRefilledOrSpared();
+    public Refill refill() {
+        boolean isMember = membership.isMember();
+        return new Refill(
+                isMember ? context.generation() : 0,
+                isMember && replicas.fullDisks.areAllRefilledOrSpared(),
+                context.disk.isFull());
     }
 
     /** For how long data that was set aside as damaged has been on the disk, or 0 if there is none. */

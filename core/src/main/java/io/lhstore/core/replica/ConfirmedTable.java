@@ -30,6 +30,12 @@ final class ConfirmedTable {
         needed |= replica.raft().isEmptied() && (replica.isHome() || message.getKind() == RaftMessage.Kind.PRE_VOTE);
     }
 
+    /** Whether the node's table is no older than its start. */
+    boolean isConfirmed() {
+        needed = true;
+        return context.layout.version() >= version;
+    }
+
     /** A bucket that the table lacks has not moved yet. */
     long oldestConfiguration(Replica replica) {
         // A sole voter gets no message to notice.

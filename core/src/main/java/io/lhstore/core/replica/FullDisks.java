@@ -5,7 +5,6 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Spared;
@@ -99,12 +98,16 @@ public final class FullDisks {
         return own > bucket + bucket / MARGIN_SHARE;
     }
 
-    /** Whether each group that the table gives to this node is here in full, or is safe without it. */
+    /**
+     * Whether each bucket that the table gives to this node is here in full, or is safe without it. The control group and
+     * the oracle can be rebuilt with no survivor, so an earlier disk has nothing for them.
+     */
     public boolean areAllRefilledOrSpared() {
         long since = context.now() - REPEATS * context.settings.get(Setting.ELECTION_MILLIS);
-        return IntStream.range(Groups.ORACLE, context.layout.buckets())
-                .filter(replicas.mover::isHome)
-                .allMatch(group -> isRefilled(group) || sparedAt.getOrDefault(group, Long.MIN_VALUE) >= since);
+        return replicas.confirmedTable.isConfirmed()
+                && IntStream.range(0, context.layout.buckets())
+                        .filter(replicas.mover::isHome)
+                        .allMatch(group -> isRefilled(group) || sparedAt.getOrDefault(group, Long.MIN_VALUE) >= since);
     }
 
     private boolean isRefilled(int group) {

@@ -1,6 +1,7 @@
 package io.lhstore.core.runtime;
 
 import io.lhstore.core.io.Environment;
+import io.lhstore.core.io.Log;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.io.Workers;
 import io.lhstore.core.settings.Setting;
@@ -38,6 +39,7 @@ public final class DiskWatch implements Workers {
     }
 
     private final Workers workers;
+    private final Log log;
     private final Rows rows;
     private final Clock clock;
     private final long reserveBytes;
@@ -49,6 +51,10 @@ public final class DiskWatch implements Workers {
     private final Map<Lane, Queue> queues = new EnumMap<>(Lane.class);
     private long rowsWellAt;
     private boolean full;
+
+    /** Free space is not measured meanwhile, since the thread that would do it may be the one that waits. */
+    private boolean outOfRoom;
+
     private boolean tight;
     private boolean stuck;
     private long copyMillis;
@@ -56,6 +62,7 @@ public final class DiskWatch implements Workers {
 
     DiskWatch(Environment environment, Clock clock, Settings settings) {
         workers = environment.workers();
+        log = environment.log();
         rows = environment.rows();
         this.clock = clock;
         reserveBytes = settings.get(Setting.DISK_RESERVE_BYTES);
@@ -101,6 +108,7 @@ public final class DiskWatch implements Workers {
 
     /** To be called every tick. */
     public void review() {
+        outOfRoom = log.isOutOfRoom();
         if (rows.holdup() == null) {
             rowsWellAt = clock.now();
         }
@@ -120,7 +128,7 @@ public final class DiskWatch implements Workers {
 
     /** Only the reserve is left. */
     public boolean isFull() {
-        return full;
+        return full || outOfRoom;
     }
 
     public boolean isTight() {

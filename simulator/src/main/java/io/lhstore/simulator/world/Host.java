@@ -9,6 +9,7 @@ import io.lhstore.core.io.Surroundings;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.node.MisconfiguredException;
 import io.lhstore.core.node.Node;
+import io.lhstore.core.node.Refill;
 import io.lhstore.core.node.RestartException;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
@@ -230,8 +231,8 @@ public final class Host implements Wires.Endpoint {
         return Objects.requireNonNull(boot, "the node is down").node.inspect(EVERYTHING);
     }
 
-    public boolean needsRoomOfDamagedData() {
-        return Objects.requireNonNull(boot, "the node is down").node.needsRoomOfDamagedData();
+    public Refill refill() {
+        return Objects.requireNonNull(boot, "the node is down").node.refill();
     }
 
     /** Ends the node, and with that adds its counters to the world's. */

@@ -35,6 +35,7 @@ public final class MemoryLog implements Log {
     private long dropped;
     private int blockBytes = 1;
     private long freeBytes = Long.MAX_VALUE;
+    private boolean outOfRoom;
 
     MemoryLog copy() {
         MemoryLog copy = new MemoryLog();
@@ -69,6 +70,16 @@ public final class MemoryLog implements Log {
 
     public void setFreeBytes(long bytes) {
         freeBytes = bytes;
+    }
+
+    /** It only says so. To make the writes wait, hang their lanes. */
+    public void setOutOfRoom(boolean outOfRoom) {
+        this.outOfRoom = outOfRoom;
+    }
+
+    @Override
+    public boolean isOutOfRoom() {
+        return outOfRoom;
     }
 
     /** Batches take whole blocks of this size. */

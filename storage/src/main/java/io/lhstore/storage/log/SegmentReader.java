@@ -7,6 +7,7 @@ import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the frames of one segment file, trusting none of its bytes. */
@@ -31,12 +32,30 @@ final class SegmentReader implements AutoCloseable {
     LogBatch batchAt(long offset, LogFrame frame) throws IOException {
         long at = offset + LogFrame.HEADER_BYTES;
         if (frame.length() <= LONG_BATCH_BYTES) {
-            return frame.decode(read(at, frame.length()));
+            return frame.decode(read(at, frame.bodyBytes()));
         }
         try (Arena arena = Arena.ofConfined()) {
-            long length = Math.clamp(channel.size() - at, 0, frame.length());
+            long length = Math.clamp(channel.size() - at, 0, frame.bodyBytes());
             return frame.decode(Disk.read(channel, at, arena.allocate(length).asByteBuffer()));
         }
+    }
+
+    /** Null unless the frame there is readable and has this sequence. */
+    @Nullable
+    LogBatch batchAt(long offset, long sequence) throws IOException {
+        LogFrame frame = frameAt(offset);
+        return frame == null || frame.sequence() != sequence ? null : batchAt(offset, frame);
+    }
+
+    /** Where the first header with this sequence is. */
+    OptionalLong find(long sequence) throws IOException {
+        for (long at = 0, size = channel.size(); at < size; at += LogFrame.BLOCK) {
+            LogFrame frame = frameAt(at);
+            if (frame != null && frame.sequence() == sequence) {
+                return OptionalLong.of(at);
+            }
+        }
+        return OptionalLong.empty();
     }
 
     /** The highest sequence in any intact header from this offset on, or 0. */

@@ -29,9 +29,13 @@ final class Manifest {
 
     private Manifest() {}
 
+    static String name(Path folder) throws IOException {
+        return Files.readString(folder.resolve("CURRENT"), ISO_8859_1).strip();
+    }
+
     /** What RocksDB can judge by itself, such as a torn end or a missing manifest, is left to it. */
     static void check(Path folder) throws IOException {
-        String name = Files.readString(folder.resolve("CURRENT"), ISO_8859_1).strip();
+        String name = name(folder);
         if (!name.matches("MANIFEST-\\d{1,20}") || !Disk.exists(folder.resolve(name))) {
             return;
         }

@@ -19,6 +19,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -185,6 +186,11 @@ public final class CheckpointFiles {
             throw new DamagedException(path + " is cut short or fails its checksum", null);
         }
         return bytes;
+    }
+
+    /** Those that are written in full. */
+    public List<Path> paths() {
+        return files.stream().map(this::path).toList();
     }
 
     private Path path(long checkpoint) {

@@ -70,7 +70,7 @@ public class LogFuzzTest {
 
     /** Gives a spoiled frame checksums that match. */
     private static void seal(ByteBuffer frame) {
-        int length = Math.clamp(frame.getInt(16), 0, frame.limit() - LogFrame.HEADER_BYTES);
+        int length = Math.clamp(frame.getInt(16) & Integer.MAX_VALUE, 0, frame.limit() - LogFrame.HEADER_BYTES);
         frame.putInt(20, crc(frame.slice(LogFrame.HEADER_BYTES, length)));
         frame.putInt(24, crc(frame.slice(0, 24)));
     }

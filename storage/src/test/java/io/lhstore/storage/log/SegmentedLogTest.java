@@ -13,6 +13,7 @@ import io.lhstore.protocol.wire.LogRecord;
 import io.lhstore.protocol.wire.Snapshot;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.os.FaultyDisk;
+import io.lhstore.storage.parity.Parity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -21,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SegmentedLogTest extends LogContract {
     private static final long SALT = 0x1234_5678_9abc_def0L;
@@ -210,7 +214,7 @@ class SegmentedLogTest extends LogContract {
         for (int sequence = 1; sequence <= 4; sequence++) {
             byte[] before = Files.readAllBytes(end);
             log.append(batch(sequence, 100));
-            FaultyDisk.flipBit(end, Arrays.mismatch(before, Files.readAllBytes(end)), 7);
+            FaultyDisk.overwrite(end, Arrays.mismatch(before, Files.readAllBytes(end)), new byte[SECTOR]);
             log = restart();
             assertThat(replay(log, 0)).isEqualTo(batches(1, sequence, 100));
         }
@@ -227,30 +231,85 @@ class SegmentedLogTest extends LogContract {
         assertThat(replay(restart(), 0)).isEqualTo(batches(1, 2, 100));
     }
 
-    @Test
-    void aFlippedBitInAnyBatchIsDamage() throws IOException {
-        Random random = new Random(2);
-        List<LogBatch> batches = batches(1, 30, 100_000);
-        started(batches);
-        int used = LogFrame.HEADER_BYTES + batches.getFirst().getSerializedSize();
+    private record Place(Path file, long offset, LogFrame frame) {
+        void flip(int within, int bit) throws IOException {
+            FaultyDisk.flipBit(file, offset + within, bit);
+        }
+
+        /** Beyond repair. The same call undoes it. */
+        void spoil(boolean inHeader) throws IOException {
+            flip(inHeader ? 9 : 40, 1);
+            flip(inHeader ? 21 : 41 + Parity.BYTES, 2);
+        }
+    }
+
+    /** Of a log that has used no file twice, by sequence. */
+    private List<Place> places() throws IOException {
+        List<Place> places = new ArrayList<>();
         for (Path file : Disk.list(path)) {
-            for (long offset = 0; ; offset += LogFrame.span(batches.getFirst().getSerializedSize())) {
-                LogFrame frame;
-                try (SegmentReader reader = new SegmentReader(file, SALT)) {
-                    frame = reader.frameAt(offset);
-                }
-                if (frame == null) {
-                    break;
-                }
-                for (int within : List.of(random.nextInt(LogFrame.HEADER_BYTES), random.nextInt(used))) {
-                    int bit = random.nextInt(8);
-                    FaultyDisk.flipBit(file, offset + within, bit);
-                    assertThatThrownBy(() -> replay(restart(), 0)).isInstanceOf(DamagedException.class);
-                    FaultyDisk.flipBit(file, offset + within, bit);
+            try (SegmentReader reader = new SegmentReader(file, SALT)) {
+                long offset = 0;
+                for (LogFrame frame; (frame = reader.frameAt(offset)) != null; offset += frame.span()) {
+                    places.add(new Place(file, offset, frame));
                 }
             }
         }
+        places.sort(Comparator.comparingLong(place -> place.frame.sequence()));
+        return places;
+    }
+
+    @Test
+    void aFlippedBitInEveryBatchCostsNothing() throws IOException {
+        Random random = new Random(2);
+        List<LogBatch> batches = batches(1, 30, 100_000);
+        started(batches);
+        assertThat(places()).hasSize(30);
+        for (Place place : places()) {
+            place.flip(random.nextInt(LogFrame.HEADER_BYTES), random.nextInt(8));
+            place.flip(LogFrame.HEADER_BYTES + random.nextInt(place.frame.bodyBytes()), random.nextInt(8));
+        }
+        FaultyDisk.flipBit(end, 15, 0);
+        FaultyDisk.flipBit(end, LogFrame.BLOCK + 15, 0);
         assertThat(replay(restart(), 0).equals(batches)).isTrue();
+    }
+
+    @Test
+    void moreThanItsParityRepairsInAnyBatchIsDamage() throws IOException {
+        List<LogBatch> batches = batches(1, 30, 100_000);
+        started(batches);
+        for (Place place : places()) {
+            for (boolean inHeader : List.of(true, false)) {
+                place.spoil(inHeader);
+                assertThatThrownBy(() -> replay(restart(), 0)).isInstanceOf(DamagedException.class);
+                assertThatThrownBy(() -> replay(restart(), place.frame.sequence() - 1))
+                        .isInstanceOf(DamagedException.class);
+                place.spoil(inHeader);
+            }
+        }
+        assertThat(replay(restart(), 0).equals(batches)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "true, 1", "true, 7", "false, 0", "false, 1", "false, 7"})
+    void batchesThatTheCheckpointHasPassedMayBeLost(boolean inHeader, int following) throws IOException {
+        for (int spoiled = 1; spoiled <= 8; spoiled++) {
+            for (int checkpoint : List.of(spoiled, spoiled + 2)) {
+                for (Path file : Disk.list(path)) {
+                    Files.delete(file);
+                }
+                LogEnd.create(end, SALT);
+                int last = checkpoint + following;
+                started(batches(1, last, 200_000));
+                places().get(spoiled - 1).spoil(inHeader);
+                for (int start = 0; start < 2; start++) {
+                    Log log = restart();
+                    assertThat(replay(log, checkpoint).equals(batches(checkpoint + 1, last, 200_000)))
+                            .as("batch %d, checkpoint %d", spoiled, checkpoint)
+                            .isTrue();
+                    log.append(batch(++last, 200_000));
+                }
+            }
+        }
     }
 
     @Test

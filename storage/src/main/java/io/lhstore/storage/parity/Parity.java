@@ -1,0 +1,83 @@
+package io.lhstore.storage.parity;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.OptionalInt;
+import java.util.zip.CRC32C;
+
+/**
+ * The exclusive or of some bytes' pieces. If one piece is damaged, the parity says how, and the bytes' CRC-32C says which.
+ * All buffers are taken from 0 to their limit. See journal/damaged-logs.md.
+ */
+public final class Parity {
+    public static final int BYTES = 512;
+
+    private Parity() {}
+
+    public static byte[] of(ByteBuffer bytes) {
+        byte[] parity = new byte[BYTES];
+        add(bytes, 0, parity);
+        return parity;
+    }
+
+    /** Adds bytes that follow so many others. */
+    static void add(ByteBuffer bytes, long earlier, byte[] parity) {
+        byte[] piece = new byte[BYTES];
+        int from = (int) (earlier % BYTES);
+        for (int at = 0; at < bytes.limit(); from = 0) {
+            int to = from + Math.min(BYTES - from, bytes.limit() - at);
+            bytes.get(at, piece, from, to - from);
+            for (int i = from; i < to; i++) {
+                parity[i] ^= piece[i];
+            }
+            at += to - from;
+        }
+    }
+
+    public static int checksum(ByteBuffer bytes) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes.slice(0, bytes.limit()));
+        return (int) crc.getValue();
+    }
+
+    /** Changes one piece of bytes that fail their checksum, if that makes them pass. Returns where the piece begins. */
+    public static OptionalInt repair(ByteBuffer bytes, byte[] parity, int checksum) {
+        byte[] error = parity.clone();
+        add(bytes, 0, error);
+        OptionalInt found = locate(error, bytes.limit(), checksum(bytes) ^ checksum);
+        found.ifPresent(at -> {
+            for (int i = 0; i < Math.min(BYTES, bytes.limit() - at); i++) {
+                bytes.put(at + i, (byte) (bytes.get(at + i) ^ error[i]));
+            }
+        });
+        return found;
+    }
+
+    /** A CRC is linear: what an error does to it depends only on how many bytes follow. So one pass tries every piece. */
+    private static OptionalInt locate(byte[] error, int length, int checksumError) {
+        byte[] zeros = new byte[BYTES];
+        int rest = length % BYTES;
+        CRC32C with = new CRC32C();
+        CRC32C without = new CRC32C();
+        with.update(error, 0, rest);
+        without.update(zeros, 0, rest);
+        if (Arrays.equals(error, rest, BYTES, zeros, rest, BYTES) && differBy(with, without, checksumError)) {
+            return OptionalInt.of(length - rest);
+        }
+        with.reset();
+        with.update(error);
+        with.update(zeros, 0, rest);
+        for (int at = length - rest - BYTES; at >= 0; at -= BYTES) {
+            without.update(zeros);
+            if (differBy(with, without, checksumError)) {
+                return OptionalInt.of(at);
+            }
+            with.update(zeros);
+        }
+        return OptionalInt.empty();
+    }
+
+    private static boolean differBy(CRC32C one, CRC32C other, int difference) {
+        return (int) (one.getValue() ^ other.getValue()) == difference;
+    }
+}
