@@ -17,6 +17,7 @@ import io.lhstore.cli.admin.TopCommand;
 import io.lhstore.cli.admin.UpkeepCommands;
 import io.lhstore.cli.backup.BackupCommands;
 import io.lhstore.cli.backup.RecoverCommand;
+import io.lhstore.cli.backup.RescueCommand;
 import io.lhstore.cli.backup.RestoreCommand;
 import io.lhstore.cli.data.BulkCommands;
 import io.lhstore.cli.data.ChangesCommand;
@@ -144,7 +145,8 @@ public final class Main {
                     .addSubcommand(new AdminCommands.Drain())
                     .addSubcommand(new AdminCommands.Undrain())
                     .addSubcommand(new AdminCommands.Remove())
-                    .addSubcommand(new AdminCommands.Trust());
+                    .addSubcommand(new AdminCommands.Trust())
+                    .addSubcommand(new RescueCommand());
         }
         styleHelp(program);
         // A key may start with @, and must not be taken for a file of arguments.

@@ -65,7 +65,7 @@ final class DamagedDataWatch implements AutoCloseable {
             oldest = age.compareTo(oldest) > 0 ? age : oldest;
             if (refill.generation() != 0 && !data.belongsTo(refill.generation())) {
                 found.add(data.path() + " is from before a recovery or `init`, and may hold keys that the cluster"
-                        + " lacks: read them with `lhstore salvage` if you need them, and then delete it");
+                        + " lacks: read them with `lhstore node rescue` if you need them, and then delete it");
             } else if (refill.isSafe() && (refill.needsRoom() || age.compareTo(keptFor) > 0)) {
                 due.add(data);
             }

@@ -51,8 +51,8 @@ import org.rocksdb.RocksDBException;
  * {@link ValueLog}. RocksDB's own log is off, and its column families are flushed together.
  */
 final class RocksRows implements Rows, AutoCloseable {
-    private static final String INDEX = "rows";
-    private static final String VALUES = "values";
+    static final String INDEX = "rows";
+    static final String VALUES = "values";
     private static final String CHECKPOINTS = "checkpoints";
 
     private static final Duration LONGEST_WRITE = Duration.ofSeconds(60);

@@ -47,7 +47,7 @@ public final class ValueCodec {
         return UnsafeByteOperations.unsafeWrap(plain.array());
     }
 
-    static byte[] unpack(ByteString stored) {
+    public static byte[] unpack(ByteString stored) {
         if (!stored.isEmpty() && stored.byteAt(0) == PLAIN) {
             return stored.substring(1).toByteArray();
         }

@@ -3,9 +3,12 @@ package io.lhstore.storage.record;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.storage.values.ClosedValues;
 import io.lhstore.storage.values.ValueLog;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Path;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +93,11 @@ public final class Stored {
     /** Null if the value is large and not in memory. */
     public @Nullable Version loadAtOnce(ValueLog values) {
         return isLarge() ? with(values.readAtOnce(address(), key, largeBytes())) : inline();
+    }
+
+    /** From the value files of a closed folder. Null if the value is large, and missing or damaged there. */
+    public @Nullable Version loadFrom(Path values) throws IOException {
+        return isLarge() ? with(ClosedValues.read(values, address(), key, largeBytes())) : inline();
     }
 
     private int largeBytes() {

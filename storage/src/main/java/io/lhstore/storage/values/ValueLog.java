@@ -218,7 +218,7 @@ public final class ValueLog implements AutoCloseable {
         return valueIn(cachedPages.read(file.descriptor, offset, length), address, key);
     }
 
-    private static @Nullable ByteString valueIn(@Nullable ByteBuffer record, long address, ByteString key) {
+    static @Nullable ByteString valueIn(@Nullable ByteBuffer record, long address, ByteString key) {
         ValueFile.Entry entry = record == null ? null : ValueFile.decode(address, record);
         return entry != null && entry.key().equals(key) ? entry.value() : null;
     }
@@ -358,6 +358,10 @@ public final class ValueLog implements AutoCloseable {
     }
 
     private Path path(int id) {
+        return path(folder, id);
+    }
+
+    static Path path(Path folder, int id) {
         return folder.resolve(id + ".values");
     }
 

@@ -1,0 +1,68 @@
+package io.lhstore.cli.backup;
+
+import io.lhstore.cli.shared.Exit;
+import io.lhstore.cli.shared.Stdout;
+import io.lhstore.cli.text.JsonLinesWriter;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.Timestamps;
+import io.lhstore.server.RescuedKeys;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "rescue",
+        description = {
+            "Print the sound keys of data that a node has set aside as damaged, as JSON Lines.",
+            "",
+            "It changes nothing. The keys are as that disk last stored them, and are no snapshot. Exits with 1 if some"
+                    + " are unreadable."
+        },
+        footer = {"  lhstore node rescue /data/damaged --range 8000000000000000-bfffffffffffffff > keys.jsonl"})
+public final class RescueCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "FOLDER", description = "`damaged` in the node's data folder.")
+    Path folder = Path.of("");
+
+    @Option(
+            names = "--range",
+            paramLabel = "RANGE",
+            description = "A hash range, as `recover` prints it. Default: all.")
+    String range = "0000000000000000-ffffffffffffffff";
+
+    private boolean hasLosses;
+
+    @Override
+    public Integer call() throws IOException {
+        Range wanted = parse(range);
+        long newest;
+        try (JsonLinesWriter writer = new JsonLinesWriter(new Stdout())) {
+            newest = RescuedKeys.read(folder, wanted, writer::write, loss -> {
+                hasLosses = true;
+                System.err.println(loss);
+            });
+        }
+        System.err.println(
+                newest == 0
+                        ? "found no keys"
+                        : "the newest key was written at " + Instant.ofEpochMilli(Timestamps.millis(newest)));
+        return hasLosses ? Exit.CHECK_FAILED : Exit.DONE;
+    }
+
+    private static Range parse(String text) {
+        if (text.matches("\\p{XDigit}{16}-\\p{XDigit}{16}")) {
+            Range range =
+                    new Range(HexFormat.fromHexDigitsToLong(text, 0, 16), HexFormat.fromHexDigitsToLong(text, 17, 33));
+            if (range.contains(range.last())) {
+                return range;
+            }
+        }
+        throw new IllegalArgumentException(
+                "--range takes two numbers of 16 hexadecimal digits, the lower first, such as"
+                        + " 8000000000000000-bfffffffffffffff");
+    }
+}

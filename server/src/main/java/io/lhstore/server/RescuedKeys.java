@@ -1,0 +1,54 @@
+package io.lhstore.server;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.client.Key;
+import io.lhstore.client.driver.ValueCodec;
+import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.ReservedRows;
+import io.lhstore.storage.Rescue;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** The users' keys that are sound in data which a node has set aside. */
+public final class RescuedKeys {
+    public interface Writer {
+        void write(Key key, byte[] value) throws IOException;
+    }
+
+    private RescuedKeys() {}
+
+    /**
+     * Returns the newest commit timestamp among the keys, or 0.
+     *
+     * @param losses gets a sentence for each part that is unreadable
+     */
+    public static long read(Path folder, Range range, Writer writer, Consumer<String> losses) throws IOException {
+        var reader = new Rescue.Reader() {
+            long newest;
+
+            @Override
+            public void read(Version version) throws IOException {
+                if (!Notices.isInternal(version.key()) && !ReservedRows.isStandIn(version.key())) {
+                    newest = Math.max(newest, version.commit());
+                    writer.write(Key.decode(version.key()), ValueCodec.unpack(Objects.requireNonNull(version.value())));
+                }
+            }
+
+            @Override
+            public void lostValue(ByteString key) {
+                losses.accept("the value of " + Key.decode(key) + " is unreadable");
+            }
+
+            @Override
+            public void lostKeys(Range lost) {
+                losses.accept("keys in the hash range %016x-%016x are unreadable".formatted(lost.first(), lost.last()));
+            }
+        };
+        Rescue.read(folder, range, reader);
+        return reader.newest;
+    }
+}

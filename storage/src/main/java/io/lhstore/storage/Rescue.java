@@ -1,0 +1,108 @@
+package io.lhstore.storage;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.DamagedException;
+import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Range;
+import io.lhstore.storage.os.Disk;
+import io.lhstore.storage.record.Stored;
+import io.lhstore.storage.rocks.Database;
+import io.lhstore.storage.rocks.ReadOnlyVersions;
+import io.lhstore.storage.rocks.View;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+
+/** Reads the sound rows of {@link DamagedData}, which needs neither its log nor its checkpoint. */
+public final class Rescue {
+    public interface Reader {
+        /** A key's newest version that had reached the rows. It is no deletion. */
+        void read(Version version) throws IOException;
+
+        void lostValue(ByteString key);
+
+        /** Some keys in these positions are unreadable. */
+        void lostKeys(Range range);
+    }
+
+    private Rescue() {}
+
+    public static void read(Path contents, Range range, Reader reader) throws IOException {
+        Path tables = contents.resolve(RocksRows.INDEX);
+        if (!Disk.exists(tables)) {
+            throw new IOException(contents + " has no rows: name a folder such as `damaged` in a node's data folder");
+        }
+        if (Disk.exists(contents.resolve(FormatFile.NAME))) {
+            FormatFile.read(contents);
+        }
+        try (ReadOnlyVersions versions = new ReadOnlyVersions(tables);
+                View view = View.until(Database.after(range.last()), null)) {
+            Path values = contents.resolve(RocksRows.VALUES);
+            for (Range rest = range; rest != null; ) {
+                try (RocksIterator keys = versions.rocks.newIterator(view.options.setFillCache(false))) {
+                    long reached = rest.first();
+                    for (keys.seek(Database.startOf(rest)); keys.isValid(); keys.next()) {
+                        Stored stored = new Stored(ByteString.copyFrom(keys.key()), keys.value());
+                        reached = Keys.position(stored.key);
+                        pass(stored, values, reader);
+                    }
+                    rest = isSound(keys) ? null : skipDamage(versions, view, new Range(reached, range.last()), reader);
+                }
+            }
+        } catch (RocksDBException | DamagedException e) {
+            throw new IOException("cannot read the list of tables in " + tables + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static void pass(Stored stored, Path values, Reader reader) throws IOException {
+        Version version = stored.loadFrom(values);
+        if (version == null) {
+            reader.lostValue(stored.key);
+        } else if (version.value() != null) {
+            reader.read(version);
+        }
+    }
+
+    /** Returns the rest of the range from the first position that can be read, which it finds by halving. */
+    private static @Nullable Range skipDamage(ReadOnlyVersions versions, View view, Range range, Reader reader) {
+        long bad = range.first();
+        long good = bad;
+        for (long step = 1; good == bad; step *= 2) {
+            if (bad == range.last()) {
+                reader.lostKeys(range);
+                return null;
+            }
+            good = Long.compareUnsigned(range.last() - bad, step) < 0 ? range.last() : bad + step;
+            bad = canSeek(versions, view, good) ? bad : good;
+        }
+        while (good - bad != 1) {
+            long middle = bad + ((good - bad) >>> 1);
+            if (canSeek(versions, view, middle)) {
+                good = middle;
+            } else {
+                bad = middle;
+            }
+        }
+        reader.lostKeys(new Range(range.first(), bad));
+        return new Range(good, range.last());
+    }
+
+    private static boolean canSeek(ReadOnlyVersions versions, View view, long position) {
+        try (RocksIterator keys = versions.rocks.newIterator(view.options)) {
+            keys.seek(Keys.startOf(position).toByteArray());
+            return isSound(keys);
+        }
+    }
+
+    private static boolean isSound(RocksIterator keys) {
+        try {
+            keys.status();
+            return true;
+        } catch (RocksDBException e) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package io.lhstore.storage.rocks;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.DBOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/** The versions of a folder that no node uses. It changes no file, and needs only the manifest and the tables that are read. */
+public final class ReadOnlyVersions implements AutoCloseable {
+    private static final long MEMORY_BYTES = 64 << 20;
+
+    /** With no limit, RocksDB would open every table at once. */
+    private static final int OPEN_FILES = 256;
+
+    public final RocksDB rocks;
+    private final Tuning tuning;
+    private final DBOptions options;
+
+    public ReadOnlyVersions(Path folder) throws IOException, RocksDBException {
+        NativeLibrary.load(folder.resolveSibling("unpacked"));
+        Manifest.check(folder);
+        tuning = new Tuning(MEMORY_BYTES, 0, 0);
+        options = new DBOptions().setParanoidChecks(false).setMaxOpenFiles(OPEN_FILES);
+        try {
+            rocks = RocksDB.openReadOnly(
+                    options,
+                    folder.toString(),
+                    List.of(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuning.versions)),
+                    new ArrayList<>());
+        } catch (RocksDBException e) {
+            options.close();
+            tuning.close();
+            throw e;
+        }
+    }
+
+    @Override
+    public void close() {
+        rocks.close();
+        options.close();
+        tuning.close();
+    }
+}

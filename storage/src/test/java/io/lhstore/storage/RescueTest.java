@@ -1,0 +1,120 @@
+package io.lhstore.storage;
+
+import static io.lhstore.core.io.RowsContract.key;
+import static io.lhstore.core.io.RowsContract.version;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.io.Rows;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Range;
+import io.lhstore.storage.os.Disk;
+import io.lhstore.storage.os.FaultyDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RescueTest implements Rescue.Reader {
+    private static final Range MOVED_AWAY = Range.of(3, 2);
+
+    private final List<Version> rescued = new ArrayList<>();
+    private final List<ByteString> lostValues = new ArrayList<>();
+    private final List<Range> lostRanges = new ArrayList<>();
+    private List<Version> live;
+    private Path damaged;
+
+    @Override
+    public void read(Version version) {
+        rescued.add(version);
+    }
+
+    @Override
+    public void lostValue(ByteString key) {
+        lostValues.add(key);
+    }
+
+    @Override
+    public void lostKeys(Range range) {
+        lostRanges.add(range);
+    }
+
+    private static List<Version> rows(long commit) {
+        return IntStream.range(0, 4000)
+                .mapToObj(i -> version(key("row" + i, ""), commit, (commit + "/" + i).repeat(i % 100 == 0 ? 500 : 1)))
+                .sorted(Comparator.comparing(Version::key, Keys.ORDER))
+                .toList();
+    }
+
+    private static List<Version> outside(Range range, List<Version> versions) {
+        return versions.stream()
+                .filter(version -> !range.contains(Keys.position(version.key())))
+                .toList();
+    }
+
+    /** Every key is written twice, one is deleted, a bucket moves away, and the log and the state are lost. */
+    @BeforeEach
+    void setAside(@TempDir Path path) throws IOException {
+        try (TestFolder folder = new TestFolder()) {
+            Rows rows = folder.reopen(path).rows();
+            rows.write(1, List.copyOf(rows(10)));
+            rows.flush();
+            rows.write(2, List.copyOf(rows(20)));
+            rows.flush();
+            live = outside(MOVED_AWAY, rows(20).subList(1, 4000));
+            rows.write(
+                    3, List.of(new Version(rows(20).getFirst().key(), 29, 30, null), new RowChange.Clear(MOVED_AWAY)));
+            rows.flush();
+        }
+        damaged = DataFolder.setAside(path);
+        Disk.deleteTree(damaged.resolve("log"));
+        for (Path file : Disk.list(damaged.resolve("rows"))) {
+            if (file.toString().endsWith(".sst")
+                    && !Files.readString(file, ISO_8859_1).contains("default")) {
+                Files.delete(file);
+            }
+        }
+    }
+
+    @Test
+    void givesTheNewestValueOfEachLiveKeyAndChangesNothing() throws IOException {
+        List<Path> files = Disk.list(damaged.resolve("rows"));
+        Rescue.read(damaged, Range.ALL, this);
+        assertThat(rescued).isEqualTo(live);
+        assertThat(lostValues).isEmpty();
+        assertThat(lostRanges).isEmpty();
+        assertThat(Disk.list(damaged.resolve("rows"))).isEqualTo(files);
+
+        rescued.clear();
+        Rescue.read(damaged, Range.of(1, 1), this);
+        assertThat(rescued).isEqualTo(outside(Range.of(0, 1), live));
+    }
+
+    @Test
+    void namesWhatIsUnreadableAndGivesNoOlderValueForIt() throws IOException {
+        Path newer = Disk.list(damaged.resolve("rows")).stream()
+                .filter(file ->
+                        file.toString().endsWith(".sst") && file.toFile().length() > 50_000)
+                .toList()
+                .getLast();
+        FaultyDisk.flipBit(newer, Files.size(newer) / 3, 0);
+        Disk.deleteTree(damaged.resolve("values"));
+        Rescue.read(damaged, Range.ALL, this);
+
+        assertThat(lostRanges).hasSize(1);
+        assertThat(live).containsAll(rescued);
+        assertThat(rescued).hasSizeGreaterThan(live.size() * 3 / 4);
+        assertThat(lostValues).isNotEmpty();
+        assertThat(outside(lostRanges.getFirst(), live))
+                .allMatch(version -> rescued.contains(version) != lostValues.contains(version.key()));
+    }
+}
