@@ -32,6 +32,17 @@ An import writes a queue's record with two bytes before it, `FF FF`, where a row
 - It also adds a column to the row `combiner:imported`, one for each record so that importers don't conflict. `--finish` lists that row. A scan for the queues would read the whole cluster.
 - A plain key costs one comparison of lengths, and no request. Before, each row was matched against a pattern.
 
+## Checked
+
+On a node of 0.4.0, a worker of 0.4.0 was started between the two files of the tester's case. Its four queues failed and none was folded. After `--finish` the sum was 1,100.
+
+An import of 500,000 plain keys into that node, on three cores for both, alternately, on a machine with other work. It includes the [new reading of joined files](bugs/import-of-joined-files.md).
+
+| command | seconds | its CPU seconds |
+|---|---|---|
+| 0.4.0 | 6.4, 6.4, 6.6 | 8.6, 9.0, 9.5 |
+| with parking | 6.6, 5.4, 6.0 | 9.0, 7.8, 8.4 |
+
 ## Cost
 
 Even a single file with additions needs `--finish`, since an import can't know that no other follows. A queue that has failed for long rests for up to 30 s after it.

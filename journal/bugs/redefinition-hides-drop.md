@@ -9,7 +9,7 @@
 **Fix.** From feature level 4, the set has each observer's *birth*: the version that defined it. A bucket whose own set is older than that applies a drop and a definition.
 
 - To compare births for equality lost. A recovery of the control group can bring back an older one, or forget an observer that a worker then defines again, and nobody has dropped those backlogs.
-  So an equal definition from a later generation keeps the backlog. The price: a bucket that misses a recovery, a drop and an equal definition all at once keeps old notifications.
+  So an equal definition from a later generation keeps the backlog. The price: a bucket that misses a recovery, a drop and an equal definition all at once kept old notifications, until [a later fix](recovery-hides-drop.md).
 - The births are beside the definitions, since older clients compare those.
 - A snapshot in which buckets have different births for one name is [torn](snapshot-during-drop.md).
 - `drop` returned as soon as the name was defined again. Now it waits for every bucket then too.
@@ -18,6 +18,6 @@
 A redefinition that is ordered before an upgrade from 0.3.0 has finished has no birth, and behaves as in 0.3.0.
 
 **Test.** In `ShelfFaultsTest`: `aBucketThatHearsOfADropAndARedefinitionAtOnceAppliesBoth`, `aSnapshotWithTwoObserversOfOneNameIsTornWhicheverAnswersFirst` and `aTriggerThatComesRightAfterARedefinitionIsForTheNewObserver`.
-`RacingOrdersTest.aDropThatADefinitionFollowsReturnsOnlyOnceTheBacklogIsGone`. Each failed without its part of the fix. `PendingTest` has the rule for recoveries. The two cases that remain are in `ShelfFaultsTest`, expected to fail. The tester's two scripts pass.
+`RacingOrdersTest.aDropThatADefinitionFollowsReturnsOnlyOnceTheBacklogIsGone`. Each failed without its part of the fix. `PendingTest` has the rule for recoveries. The tester's two scripts pass.
 
 **Cost.** Three new fields. While a bucket remembers the drop before a redefinition, a backup and `pending` ask every bucket about the observers. Not measured.
