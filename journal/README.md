@@ -54,6 +54,7 @@ the [manual](../README.md#manual) describes the product.
 - [Generations of the cluster, and starts of a node](generations.md)
 - [A restore that the cluster owns](restore-job.md)
 - [Sweeps: one job for deletion, rewind, expiry and backfill](sweeps.md)
+- [Deleted keys stay gone, and a stop counts exactly](deletes-that-stay.md)
 - [What bounds a restore's speed](restore-speed.md)
 - [Incremental backups](incremental-backup.md)
 - [A backup that is called whole is whole](backup-wholeness.md)

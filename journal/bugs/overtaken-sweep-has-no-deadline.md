@@ -4,6 +4,8 @@
 
 **Cause.** The control group records a job only if no other sender's has come since its sender looked. `Sweeps.start` then tries again. Each try has the store's timeout, but the loop has none.
 
-**Still open.** No fix was tried. The loop needs one deadline, and then an `UnavailableException`.
+**Fix.** No try begins after the store's timeout, and the call throws `UnavailableException`. A restore's submission had the same loop, and shares the fix, with no test of its own.
 
-**Test.** `OvertakenSweepTest` is expected to fail. Its stand-in for a node overtakes every try until a second after the timeout, and the client still submits then.
+**Test.** `OvertakenSweepTest`, which fails without the fix. Its stand-in overtakes every try for 30 s, against a timeout of 2 s. The earlier version left one second, and tried timeouts of up to 60 s, which took 67 s once it passed.
+
+**Not covered.** The last try still has a timeout of its own.
