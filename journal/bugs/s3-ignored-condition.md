@@ -1,15 +1,25 @@
-# Two backups can claim one place on a server that ignores `If-None-Match` (open)
+# Two backups can claim one place on a server that ignores `If-None-Match`
 
 **Found by** a model, reading 0.3.0.
 
-**How it showed.** By reading, and on a mock server. Both must list the empty place before either has written its plan.
+**How it showed.** By reading, and on a mock server. Both must list the empty place before either has written its plan. `manifest.json` and `SHA256SUMS` are claimed in the same way, which is worse:
+a director that woke from a pause could replace one of them in a finished backup, which then failed its check. All other files have names of their own.
 
-**Cause.** A conditional upload is the only claim.
+**Cause.** A conditional upload was the only claim.
 
-**Fix.** None. The manual asks for a server that has such uploads. Two ways were weighed and not built. To claim twice, and refuse a server that lets
-the second pass, would leave its users with no backups at all. Claims by markers and listings leave files that Object Lock keeps, and need listings
-that are consistent, which such a server need not give.
+**Fix.** An upload may arrive at any later time, so on such a server all uploads to a name must have the same bytes. `Ballots` has the rivals agree on those first, by uploads and listings, as in
+Chandra's racing rounds. Nobody waits for another. The last upload keeps its condition, for directors of 0.4.0 and for servers that list late. Every server gets the same steps.
 
-**Test.** `S3FaultsTest.aNameIsClaimedOnceOnAServerThatIgnoresConditions`, which is expected to fail.
+| also weighed | why not |
+|---|---|
+| Look, and then upload | It passes the old test, and only narrows the race. |
+| Claim twice, and refuse a server that lets the second pass | Its users would have no backups at all, and the probe has already written. |
+| One marker each, and give up on seeing another | A rival that died would block the name for good, so `--resume` could not finish. |
+| Delete the ballots afterwards | It needs a right that nodes don't have, and Object Lock keeps them anyway. |
 
-**Cost.** None.
+**Test.** `S3FaultsTest`: the former expected failure, and a claim that is held up before each of its six requests while a rival runs. Without the ballots four of those six fail.
+`BallotsTest` runs three rivals in 10,000 orders, with listings that are no snapshots. It fails if one round is enough, or if the round before is not looked at. Release 0.4.0 restored such a backup from SeaweedFS.
+
+**Cost.** 15 more requests and six more small files for each backup. One is a second copy of the manifest.
+
+**Not covered.** A server that both ignores the condition and leaves new files out of listings. A rival that died after its first ballot may still win, and the place then counts as begun by it.

@@ -224,7 +224,8 @@ final class BackupJob {
         List<Dispatcher.Result> results = new Dispatcher(crew, job, tally, parts).run(_ -> holds.renewIfDue(snapshot));
 
         Set<String> present = archive.list();
-        // Some servers ignore a claim's condition. Of two backups that both write and then look, one sees the other.
+        // A claim can fail to exclude on a server that lists late. Of two backups that both write and then look, one
+        // sees the other.
         if (present.stream().anyMatch(name -> PartFile.backup(name).orElse(plan.job()) != plan.job())) {
             throw notEmpty("another backup has written there too");
         }

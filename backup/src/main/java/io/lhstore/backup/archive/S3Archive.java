@@ -3,6 +3,7 @@ package io.lhstore.backup.archive;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -24,6 +25,8 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class S3Archive implements Archive {
     /** Each piece of a file but the last must have at least 5 MiB. */
     private static final int LEAST_PIECE_BYTES = 8 << 20;
+
+    private static final SecureRandom RANDOM = new SecureRandom();
 
     private final S3Connection connection;
     private final String url;
@@ -56,10 +59,15 @@ final class S3Archive implements Archive {
 
     @Override
     public Set<String> list() throws IOException {
-        return ask(s3 -> s3.listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix)).contents().stream()
-                .map(object -> object.key().substring(prefix.length()))
-                .filter(name -> !name.isEmpty())
-                .collect(Collectors.toSet()));
+        return list("").stream().filter(name -> !Ballots.isBallot(name)).collect(Collectors.toSet());
+    }
+
+    private Set<String> list(String start) throws IOException {
+        return ask(s3 ->
+                s3.listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix + start)).contents().stream()
+                        .map(object -> object.key().substring(prefix.length()))
+                        .filter(name -> !name.isEmpty())
+                        .collect(Collectors.toSet()));
     }
 
     @Override
@@ -79,9 +87,20 @@ final class S3Archive implements Archive {
         }
     }
 
-    /** If the reply is lost, the next attempt finds the file there, and the caller reads whose it is. */
+    /** Some servers ignore an upload's condition, and others list late. This is right on both, unless one does both. */
     @Override
     public boolean claim(String name, byte[] content) throws IOException {
+        if (list(name).contains(name)) {
+            return false;
+        }
+        Ballots ballots = new Ballots(new BallotBox(), name);
+        long own = RANDOM.nextLong();
+        long winner = ballots.elect(own, content);
+        return putIfAbsent(name, winner == own ? content : ballots.contentOf(winner)) && winner == own;
+    }
+
+    /** If the reply is lost, the next attempt finds the file there, and the caller reads whose it is. */
+    private boolean putIfAbsent(String name, byte[] content) throws IOException {
         return ask(s3 -> {
             try {
                 s3.putObject(
@@ -112,6 +131,23 @@ final class S3Archive implements Archive {
     @Override
     public String toString() {
         return url;
+    }
+
+    private final class BallotBox implements Ballots.Place {
+        @Override
+        public Set<String> list(String start) throws IOException {
+            return S3Archive.this.list(start);
+        }
+
+        @Override
+        public byte[] read(String name) throws IOException {
+            return readAll(name);
+        }
+
+        @Override
+        public void write(String name, byte[] content) throws IOException {
+            S3Archive.this.write(name, out -> out.write(content));
+        }
     }
 
     /** The SDK's retries end with a reply's headers, so this goes on from where a body broke off. */

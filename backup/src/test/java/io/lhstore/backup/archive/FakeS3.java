@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsServer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -30,13 +31,21 @@ final class FakeS3 implements AutoCloseable {
     volatile boolean heedsConditions = true;
     volatile String key = "key";
 
+    /** Runs before each request takes effect. */
+    volatile Runnable beforeRequest = () -> {};
+
     private final Map<String, byte[]> objects = new ConcurrentHashMap<>();
     private final Map<Integer, byte[]> pieces = new ConcurrentSkipListMap<>();
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final HttpServer server;
 
     FakeS3() throws IOException {
-        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        this(HttpServer.create());
+    }
+
+    FakeS3(HttpServer unbound) throws IOException {
+        server = unbound;
+        server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.setExecutor(threads);
         server.createContext("/", exchange -> {
             try (exchange) {
@@ -49,7 +58,11 @@ final class FakeS3 implements AutoCloseable {
     }
 
     String endpoint() {
-        return "http://127.0.0.1:" + server.getAddress().getPort();
+        return (server instanceof HttpsServer ? "https" : "http") + "://127.0.0.1:" + port();
+    }
+
+    int port() {
+        return server.getAddress().getPort();
     }
 
     private void serve(HttpExchange x) throws IOException, InterruptedException {
@@ -59,6 +72,7 @@ final class FakeS3 implements AutoCloseable {
             Thread.sleep(Long.MAX_VALUE);
         }
         byte[] body = body(x);
+        beforeRequest.run();
         if (!header(x, "Authorization").contains("Credential=" + key + "/")) {
             error(x, 403, "InvalidAccessKeyId");
         } else if (slowDowns.getAndDecrement() > 0) {

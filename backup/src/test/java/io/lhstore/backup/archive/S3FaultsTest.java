@@ -3,7 +3,6 @@ package io.lhstore.backup.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lhstore.core.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,10 +11,13 @@ import java.nio.file.attribute.FileTime;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.profiles.internal.ProfileFileReader;
 
@@ -83,7 +85,6 @@ class S3FaultsTest {
     }
 
     @Test
-    @KnownIssue("the second claim")
     void aNameIsClaimedOnceOnAServerThatIgnoresConditions() throws IOException {
         server.heedsConditions = false;
         assertThat(archive().claim("plan", new byte[] {1})).isTrue();
@@ -91,6 +92,35 @@ class S3FaultsTest {
         assertThat(archive().claim("plan", new byte[] {2}))
                 .as("the second claim")
                 .isFalse();
+    }
+
+    /** A claim takes six requests. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void aClaimThatIsHeldUpAtAnyRequestReplacesNoFile(int request) throws Exception {
+        server.heedsConditions = false;
+        Archive archive = archive();
+        FutureTask<Outcome> rival = new FutureTask<>(() -> claim(archive, 2));
+        AtomicInteger requests = new AtomicInteger();
+        server.beforeRequest = () -> {
+            if (requests.incrementAndGet() == request) {
+                rival.run();
+            }
+        };
+
+        Outcome late = claim(archive, 1);
+
+        assertThat(rival).isDone();
+        assertThat(late.file).isEqualTo(rival.get().file);
+        assertThat(late.won).isEqualTo(late.file == 1);
+        assertThat(rival.get().won).isEqualTo(late.file == 2);
+        assertThat(archive.list()).containsExactly("SHA256SUMS");
+    }
+
+    private record Outcome(boolean won, int file) {}
+
+    private static Outcome claim(Archive archive, int content) throws IOException {
+        return new Outcome(archive.claim("SHA256SUMS", new byte[] {(byte) content}), archive.readAll("SHA256SUMS")[0]);
     }
 
     private Path writeKeys(String name) throws IOException {
