@@ -11,6 +11,6 @@ After a version that an earlier release accepted, [pruning](copy-under-hold-keep
 
 That left the floor below all new stamps, so deleted keys' names, the tombstones and the space of value files stayed. `FarCommits` now [lets the floor rise](../far-commits.md).
 
-**Test.** `FarCommitTest`. Without the fix both kinds of commit were answered with OK. Without `FarCommits`, `ErasureTest` finds a deleted name after a day, and 40 MB of cleared values keep their space.
+**Test.** `FarCommitTest`. Without the fix both kinds of commit were answered with OK. Without `FarCommits`, `ErasureTest` finds a deleted name after a day, and 40 MB of cleared values keep their space. In a folder that 0.4.0 had written, that release left the name in three files, and this code in none.
 
 **Cost.** Two comparisons for each commit, and one question after the oracle has jumped. Not measured. A false timestamp within the margin holds clean-up back for up to ten minutes.

@@ -1,17 +1,25 @@
 package io.lhstore.backup.archive;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.TrustManagerFactory;
 import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -54,23 +62,33 @@ final class S3Connection {
 
     private static @Nullable S3Connection shared;
 
-    private final Map<String, String> environment;
+    private final Variables variables;
     private final @Nullable Path keyFile;
     private final Duration timeout;
     private final Duration patience;
     private final S3Client client;
 
     S3Connection(Map<String, String> environment) {
-        this.environment = environment;
-        keyFile = variable("AWS_SHARED_CREDENTIALS_FILE").map(Path::of).orElse(null);
+        variables = new Variables(environment);
+        keyFile = variables.get("AWS_SHARED_CREDENTIALS_FILE").map(Path::of).orElse(null);
         timeout = seconds("LHSTORE_S3_TIMEOUT", 60);
         patience = seconds("LHSTORE_S3_PATIENCE", 300);
+        Optional<URI> endpoint =
+                variables.get("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL").map(URI::create);
+        // The JDK's own client can't be stopped in the middle of a write.
+        Apache5HttpClient.Builder http = Apache5HttpClient.builder()
+                .socketTimeout(timeout)
+                .maxConnections(MOST_CONNECTIONS)
+                .proxyConfiguration(Proxies.of(variables, endpoint.orElse(null)));
+        variables
+                .get("AWS_CA_BUNDLE")
+                .map(S3Connection::trust)
+                .ifPresent(trust -> http.tlsTrustManagersProvider(trust::getTrustManagers));
         S3ClientBuilder builder = S3Client.builder()
-                // The JDK's own client can't be stopped in the middle of a write.
-                .httpClientBuilder(
-                        Apache5HttpClient.builder().socketTimeout(timeout).maxConnections(MOST_CONNECTIONS))
+                .httpClientBuilder(http)
                 .credentialsProvider(this::keys)
-                .region(Region.of(variable("AWS_REGION", "AWS_DEFAULT_REGION").orElse("us-east-1")))
+                .region(Region.of(
+                        variables.get("AWS_REGION", "AWS_DEFAULT_REGION").orElse("us-east-1")))
                 .defaultsMode(DefaultsMode.STANDARD)
                 .overrideConfiguration(options -> options.defaultProfileFile(
                                 ProfileFile.aggregator().build())
@@ -80,9 +98,7 @@ final class S3Connection {
                 // Not every server knows these. Uploads carry an MD5, which all do.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
-        variable("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL")
-                .ifPresent(endpoint ->
-                        builder.endpointOverride(URI.create(endpoint)).forcePathStyle(true));
+        endpoint.ifPresent(url -> builder.endpointOverride(url).forcePathStyle(true));
         client = builder.build();
     }
 
@@ -93,11 +109,31 @@ final class S3Connection {
         return shared;
     }
 
+    /** The file's authorities take the place of Java's own, as they do for AWS's command. */
+    private static TrustManagerFactory trust(String file) {
+        try (InputStream in = Files.newInputStream(Path.of(file))) {
+            KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+            store.load(null, null);
+            for (Certificate authority : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
+                store.setCertificateEntry(Integer.toString(store.size()), authority);
+            }
+            if (store.size() == 0) {
+                throw new CertificateException("it is empty");
+            }
+            TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            trust.init(store);
+            return trust;
+        } catch (IOException | GeneralSecurityException e) {
+            throw new IllegalArgumentException("AWS_CA_BUNDLE names no readable file of certificates: " + file, e);
+        }
+    }
+
     /** Only the time ends a call, not a count. 409 means that two claims met. */
     private static RetryStrategy retries() {
         return AwsRetryStrategy.configure(DefaultRetryStrategy.standardStrategyBuilder()
                         .retryOnException(failure -> {
                             LAST_FAILURE.set(failure);
+                            requireTrust(failure);
                             return (failure instanceof S3Exception answer && answer.statusCode() == 409)
                                     || brokeOff(failure);
                         }))
@@ -106,6 +142,15 @@ final class S3Connection {
                 .backoffStrategy(BACKOFF)
                 .throttlingBackoffStrategy(BACKOFF)
                 .build();
+    }
+
+    /** The SDK would try again for as long as its patience lasts, and no condition can veto that. */
+    private static void requireTrust(Throwable failure) {
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof CertificateException || cause instanceof SSLPeerUnverifiedException) {
+                throw new UntrustedException(String.valueOf(cause.getMessage()));
+            }
+        }
     }
 
     /** The SDK takes an XML body whose connection broke for one that doesn't parse. */
@@ -160,7 +205,14 @@ final class S3Connection {
         } catch (ApiCallTimeoutException e) {
             Throwable last = LAST_FAILURE.get();
             throw gaveUp(url, last == null ? e : last);
+        } catch (UntrustedException e) {
+            throw new PlaceRefusedException(url + ": the server's certificate is not trusted (" + e.getMessage()
+                    + "): check the endpoint's name, and give a private authority as AWS_CA_BUNDLE");
         } catch (SdkException e) {
+            if (e instanceof S3Exception answer && answer.statusCode() == 407) {
+                throw new PlaceRefusedException(
+                        url + ": the proxy answered 407: check the user and the password in HTTPS_PROXY or HTTP_PROXY");
+            }
             if (e instanceof S3Exception answer
                     && Set.of(301, 400, 401, 403, 404).contains(answer.statusCode())) {
                 throw new PlaceRefusedException(
@@ -182,7 +234,7 @@ final class S3Connection {
 
     /** Of a profile it takes the keys alone. The SDK's own provider would also run programs and fetch roles. */
     private AwsCredentials keys() {
-        Function<String, Optional<String>> source = this::variable;
+        Function<String, Optional<String>> source = variables::get;
         if (keyFile != null) {
             try {
                 // Read for each request, since a file's time doesn't tell whether it has been replaced.
@@ -190,7 +242,7 @@ final class S3Connection {
                         .content(keyFile)
                         .type(ProfileFile.Type.CREDENTIALS)
                         .build()
-                        .profile(variable("AWS_PROFILE").orElse("default"));
+                        .profile(variables.get("AWS_PROFILE").orElse("default"));
                 source = name -> profile.flatMap(found -> found.property(name.toLowerCase(Locale.ROOT)));
             } catch (RuntimeException e) {
                 throw new BadKeysException("the file that AWS_SHARED_CREDENTIALS_FILE names is missing or unreadable");
@@ -217,18 +269,19 @@ final class S3Connection {
     }
 
     private Duration seconds(String name, int otherwise) {
-        String text = variable(name).orElse(Integer.toString(otherwise));
+        String text = variables.get(name).orElse(Integer.toString(otherwise));
         if (!text.matches("[1-9]\\d{0,5}")) {
             throw new IllegalArgumentException(name + " takes a number of seconds, not '" + text + "'");
         }
         return Duration.ofSeconds(Integer.parseInt(text));
     }
 
-    private Optional<String> variable(String... names) {
-        return Stream.of(names)
-                .map(name -> environment.getOrDefault(name, "").strip())
-                .filter(value -> !value.isEmpty())
-                .findFirst();
+    private static final class UntrustedException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        UntrustedException(String message) {
+            super(message);
+        }
     }
 
     private static final class BadKeysException extends RuntimeException {
