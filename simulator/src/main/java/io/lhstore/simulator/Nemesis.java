@@ -198,6 +198,8 @@ final class Nemesis {
                 yield () -> host.hang(List.of());
             }
             case EMPTY_DISK, OLD_DISK, BIT_FLIP, DESTRUCTION -> diskLoss.strike(fault, host) ? host::start : null;
+            // The scrub finds it in the end, unless a read has.
+            case ROT -> diskLoss.strike(fault, host) ? host.disk().rows()::scrub : null;
             case EMPTY_DISKS -> {
                 List<Host> emptied = diskLoss.emptySeveral();
                 yield emptied.isEmpty() ? null : () -> emptied.forEach(Host::start);

@@ -94,17 +94,14 @@ class DiskFaultsTest extends Script {
         again.release();
     }
 
-    @ParameterizedTest(name = "in the rows: {0}")
-    @ValueSource(booleans = {false, true})
-    void aDamagedLeaderStartsOverAndIsRefilled(boolean inRows) {
+    @Test
+    void aLeaderWithADamagedLogStartsOverAndIsRefilled() {
         start(3, 1);
         put("k/", "kept");
         Host damaged = leader(0);
-        damaged.damage(inRows);
-        if (!inRows) {
-            damaged.crash();
-            damaged.start();
-        }
+        damaged.damageLog();
+        damaged.crash();
+        damaged.start();
         seconds(1);
 
         assertThat(get("k/")).isEqualTo("kept");

@@ -2,9 +2,12 @@ package io.lhstore.storage;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.DamagedException;
+import io.lhstore.core.io.Holes;
 import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.RowChange.Hole;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
+import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.erase.Eraser;
 import io.lhstore.storage.gc.Census;
@@ -29,7 +32,10 @@ import io.lhstore.storage.rows.RangeExport;
 import io.lhstore.storage.rows.RowWriter;
 import io.lhstore.storage.rows.Scans;
 import io.lhstore.storage.rows.Staging;
+import io.lhstore.storage.rows.ValueSalvage;
 import io.lhstore.storage.rows.VersionReader;
+import io.lhstore.storage.salvage.HoleLedger;
+import io.lhstore.storage.salvage.TableSalvage;
 import io.lhstore.storage.values.ValueLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -60,6 +66,8 @@ final class RocksRows implements Rows, AutoCloseable {
     private final Disk disk;
     private final Database database;
     private final SizeSample sample;
+    private final HoleLedger ledger;
+    private final TableSalvage tables;
     private final ValueLog values;
     private final Staging staging;
     private final NewestCache cache;
@@ -91,8 +99,10 @@ final class RocksRows implements Rows, AutoCloseable {
         Clears clears = new Clears(State.CLEARS.read(database));
         sample = new SizeSample(State.SAMPLE.read(database), State.DELETED.read(database));
         floor = NativeLibrary.historyFloor(database.rocks, database.versions);
+        ledger = new HoleLedger(State.HOLES.read(database), State.PROGRESS.read(database));
         CheckpointFiles checkpoints;
         try {
+            tables = new TableSalvage(folder.resolve(INDEX), disk, ledger);
             checkpoints = new CheckpointFiles(folder.resolve(CHECKPOINTS), database, disk);
             values = new ValueLog(
                     folder.resolve(VALUES),
@@ -103,11 +113,13 @@ final class RocksRows implements Rows, AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        database.salvageWith((table, report) -> tables.salvage(database, table, report));
         staging = new Staging(database, values, checkpoints);
         cache = new NewestCache(database.tuning.newestCacheBytes);
         filter = new KeyFilter(database);
-        reader = new VersionReader(database, staging, clears, values, cache, filter);
-        writer = new RowWriter(database, staging, values, reader, clears, sample, dead);
+        reader = new VersionReader(database, staging, clears, values, cache, filter, ledger);
+        writer = new RowWriter(database, staging, values, reader, clears, sample, dead, ledger);
+        values.salvageWith(new ValueSalvage(database, values, reader, writer, ledger)::salvage);
         scans = new Scans(database, staging, clears, reader, writer);
         collector = new Collector(database, writer, reader, sample, dead, disk);
         census = new Census(values, sample);
@@ -127,7 +139,19 @@ final class RocksRows implements Rows, AutoCloseable {
         if (!Disk.exists(folder.resolve(VALUES))) {
             throw new DamagedException(folder.resolve(VALUES) + " is missing", null);
         }
-        return open(new Database(folder.resolve(INDEX), memoryBytes, disk, false), folder, disk);
+        return open(openDatabase(folder.resolve(INDEX), memoryBytes, disk), folder, disk);
+    }
+
+    private static Database openDatabase(Path folder, long memoryBytes, Disk disk) throws IOException {
+        while (true) {
+            try {
+                return new Database(folder, memoryBytes, disk, false);
+            } catch (DamagedException refusal) {
+                if (!TableSalvage.beforeOpening(folder, disk, refusal)) {
+                    throw refusal;
+                }
+            }
+        }
     }
 
     static RocksRows open(Database database, Path folder, Disk disk) {
@@ -175,19 +199,25 @@ final class RocksRows implements Rows, AutoCloseable {
 
     @Override
     public @Nullable Version read(ByteString key, long before) {
-        return database.call(() -> Optional.ofNullable(reader.read(reader.newest(key), before)))
+        HoleLedger.Moment began = ledger.now();
+        Version version = database.call(() -> Optional.ofNullable(reader.read(reader.newest(key), before)))
                 .orElse(null);
+        ledger.since(began).check(key, version == null ? 0 : version.commit());
+        return version;
     }
 
     @Override
     public @Nullable Answer readAtOnce(ByteString key, long before) {
-        return database.call(() -> Optional.ofNullable(reader.readAtOnce(key, before)))
+        HoleLedger.Moment began = ledger.now();
+        Answer answer = database.call(() -> Optional.ofNullable(reader.readAtOnce(key, before)))
                 .orElse(null);
+        return ledger.isSoundSince(began, key) ? answer : null;
     }
 
     @Override
     public long outcome(ByteString key, long start) {
-        return database.call(() -> {
+        HoleLedger.Moment began = ledger.now();
+        long outcome = database.call(() -> {
             // No other version of a key commits between a version's start and its commit.
             Stored next = reader.around(reader.newest(key), start + 1).after();
             if (next != null && next.start() == start) {
@@ -195,29 +225,54 @@ final class RocksRows implements Rows, AutoCloseable {
             }
             return reader.markedOutcome(key, start);
         });
+        if (outcome <= NO_OUTCOME) {
+            ledger.since(began).check(key, start);
+        }
+        return outcome;
     }
 
     @Override
     public boolean conflicts(ByteString key, long start) {
-        return database.call(() -> {
+        HoleLedger.Moment began = ledger.now();
+        boolean conflicts = database.call(() -> {
             Stored newest = reader.newest(key);
             return (newest != null && newest.commit() > start) || reader.hasMarker(key, start);
         });
+        if (!conflicts) {
+            ledger.since(began).check(key, start);
+        }
+        return conflicts;
     }
 
     @Override
     public Page changes(Query query) {
-        return database.call(() -> scans.scan(query));
+        HoleLedger.Moment began = ledger.now();
+        Page page = database.call(() -> database.salvaging(() -> scans.scan(query)));
+        ledger.since(began)
+                .check(
+                        query,
+                        page,
+                        key -> database.call(() -> {
+                            Stored version = reader.around(reader.peek(key), query.before())
+                                    .before();
+                            return version == null ? 0 : version.commit();
+                        }));
+        return page;
     }
 
     @Override
-    public Export export(Range range) {
-        return export(range, false);
+    public Holes holes() {
+        return ledger.holes();
+    }
+
+    @Override
+    public Export export(Span span) {
+        return export(span, false);
     }
 
     @Override
     public Export commits(Range range) {
-        return export(range, true);
+        return export(Span.of(range), true);
     }
 
     @Override
@@ -230,11 +285,11 @@ final class RocksRows implements Rows, AutoCloseable {
         deletionsFrom = commit;
     }
 
-    private Export export(Range range, boolean commitsOnly) {
+    private Export export(Span span, boolean commitsOnly) {
         return database.call(() -> {
             synchronized (exports) {
                 RangeExport export = new RangeExport(
-                        database, reader, values, range, writer.pin(), safePoint, commitsOnly, exports::remove);
+                        database, reader, values, ledger, span, writer.pin(), safePoint, commitsOnly, exports::remove);
                 exports.add(export);
                 return export;
             }
@@ -243,7 +298,9 @@ final class RocksRows implements Rows, AutoCloseable {
 
     @Override
     public synchronized void collect(long safePoint) {
-        database.run(() -> {
+        tend(() -> {
+            tables.handOver(writer::flush);
+            values.salvageSuspects();
             burials.finish();
             raiseFloor(safePoint);
             staging.changeIndex.forgetBelow(Math.min(safePoint, deletionsFrom));
@@ -255,9 +312,30 @@ final class RocksRows implements Rows, AutoCloseable {
                 writer.flush();
                 raiseFloor(safePoint);
             }
+            forgetOutlivedHoles();
             collector.sweepNotes(safePoint, commitsFrom, Math.min(Math.min(floor + 1, safePoint), deletionsFrom));
             isCleaning = cleaner.isAtWork();
         });
+    }
+
+    /** For work that may be repeated. What it misses in a hole, the mend writes again. */
+    private void tend(Database.Action work) {
+        database.run(() -> database.salvaging(() -> {
+            work.run();
+            return true;
+        }));
+    }
+
+    /** A key that has been written since its damage is whole again once no read can reach what came before. */
+    private void forgetOutlivedHoles() throws RocksDBException {
+        for (Hole hole : ledger.holes().list()) {
+            Stored oldest = hole.span().isOneKey()
+                    ? reader.around(reader.peek(hole.span().from()), floor + 1).before()
+                    : null;
+            if (oldest != null && oldest.commit() > hole.through() && oldest.stamp() <= floor) {
+                ledger.forget(hole);
+            }
+        }
     }
 
     @Override
@@ -283,7 +361,7 @@ final class RocksRows implements Rows, AutoCloseable {
     public synchronized void erase(long nowMillis, long withinMillis) {
         // A step flushes, which must not be what takes the last of the room.
         boolean hasRoom = disk.freeBytes() > database.tuning.stageBytes;
-        database.run(() -> {
+        tend(() -> {
             if (hasRoom) {
                 farCommits.advance(nowMillis, withinMillis);
             }

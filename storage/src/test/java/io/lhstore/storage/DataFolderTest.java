@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Encoding;
+import io.lhstore.core.io.HoleException;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.RollbackMarker;
 import io.lhstore.core.io.RowChange.SaveCheckpoint;
@@ -91,7 +92,11 @@ class DataFolderTest {
             return;
         }
         replay(open.log(), rows.sequence());
-        assertThat(Set.copyOf(drain(rows.export(Range.ALL)))).isEqualTo(Set.copyOf(contents()));
+        List<RowChange> exported = drain(rows.export(Range.ALL));
+        if (exported.getLast() instanceof RowChange.Hole hole) {
+            throw new HoleException(hole.span().from());
+        }
+        assertThat(Set.copyOf(exported)).isEqualTo(Set.copyOf(contents()));
         for (RowChange change : contents()) {
             if (change instanceof RowChange.Version version) {
                 assertThat(rows.read(version.key(), 11)).isEqualTo(version);
@@ -276,7 +281,16 @@ class DataFolderTest {
     void aMissingPartIsDamage(String pattern) throws IOException {
         fill();
         Disk.deleteTree(files(pattern).getFirst());
-        assertThatThrownBy(this::checkContents).isInstanceOf(DamagedException.class);
+        assertThatThrownBy(this::checkContents).isInstanceOfAny(damageIn(pattern));
+    }
+
+    /** A table has either rows or the node's own state. */
+    private static Class<?>[] damageIn(String pattern) {
+        return switch (pattern) {
+            case ".*\\.sst" -> new Class<?>[] {HoleException.class, DamagedException.class};
+            case ".*\\.values" -> new Class<?>[] {HoleException.class};
+            default -> new Class<?>[] {DamagedException.class};
+        };
     }
 
     /** Writes over a value until the cleaner has retired the first file, which the safe point still needs. */
@@ -305,9 +319,10 @@ class DataFolderTest {
         if (lost) {
             Files.delete(retired);
         } else {
-            FaultyDisk.truncate(retired, Files.size(retired) - 1);
+            FaultyDisk.truncate(retired, 5000);
         }
-        assertThatThrownBy(() -> folder.reopen(path)).isInstanceOf(DamagedException.class);
+        assertThatThrownBy(() -> folder.reopen(path).rows().read(key("row", ""), 11))
+                .isInstanceOf(HoleException.class);
     }
 
     @Test
@@ -340,7 +355,7 @@ class DataFolderTest {
         fill();
         Path file = files(pattern).getFirst();
         FaultyDisk.truncate(file, Files.size(file) - 1);
-        assertThatThrownBy(this::checkContents).isInstanceOf(DamagedException.class);
+        assertThatThrownBy(this::checkContents).isInstanceOfAny(damageIn(pattern));
     }
 
     /** A bit that nothing reads may flip unnoticed, so the test is that no answer changes and most are noticed. */
@@ -360,7 +375,7 @@ class DataFolderTest {
             FaultyDisk.flipBit(file, random.nextLong(Files.size(file)), random.nextInt(8));
             try {
                 checkContents();
-            } catch (DamagedException e) {
+            } catch (DamagedException | HoleException e) {
                 noticed++;
             } catch (UncheckedIOException doubt) {
                 assertThat(doubt).hasMessageContaining("The data was kept");

@@ -46,7 +46,8 @@ class RowsModelTest {
                     versions.computeIfAbsent(version.key(), _ -> new TreeMap<>())
                             .put(version.commit(), version);
                 case RollbackMarker marker -> markers.add(marker);
-                case RowChange.CommitMarker _ -> throw new AssertionError("the model makes none");
+                case RowChange.CommitMarker _, RowChange.Hole _, RowChange.Mend _ ->
+                    throw new AssertionError("the model makes none");
                 case Clear(Range range) -> {
                     versions.keySet().removeIf(key -> range.contains(Keys.position(key)));
                     markers.removeIf(marker -> range.contains(Keys.position(marker.key())));

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Encoding;
+import io.lhstore.core.io.HoleException;
 import io.lhstore.core.io.RowChange.SaveCheckpoint;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.storage.os.Disk;
@@ -108,6 +109,8 @@ class SpoiledFilesTest {
             assertHoldsEveryCommit(fault);
         } catch (DamagedException refilled) {
             assertThat(refilled).hasMessageContaining(path.toRealPath().toString());
+        } catch (HoleException mended) {
+            assertThat(fault).containsAnyOf(".sst", ".values");
         } catch (UncheckedIOException refusal) {
             assertThat(refusal).as(fault).hasMessageContaining("The data was kept");
         }

@@ -112,7 +112,8 @@ final class Diagnosis {
         return new Status(
                 nodes.stream().allMatch(node -> node.up() && !hasBadDisk(node.id()))
                         && survey.infos().stream()
-                                .noneMatch(info -> info.getCondition().getErasureLate())
+                                .noneMatch(info -> info.getCondition().getErasureLate()
+                                        || info.getCondition().getHoles() > 0)
                         && refilling.isEmpty()
                         && closed.isEmpty()
                         && !recovering
@@ -483,8 +484,8 @@ final class Diagnosis {
         if (answer != null && answer.getMember().getFeatureLevel() < layout.featureLevel()) {
             problems.add(name + " runs " + release(answer.getMember())
                     + ", which is too old for this cluster, so the others ignore it. Upgrade it.");
-        } else if (node.up() && !node.trouble().isEmpty()) {
-            problems.add(name + " " + NodeTrouble.advice(node.trouble()));
+        } else if (node.up() && answer != null && !node.trouble().isEmpty()) {
+            problems.add(name + " " + NodeTrouble.advice(node.trouble(), answer));
         } else if (!node.up() && answer != null) {
             problems.add(name + " answers, but not as a member. If it has an empty disk, check its --join addresses.");
         } else if (late.contains(node.id())) {

@@ -2,7 +2,7 @@ package io.lhstore.core.io;
 
 import org.jspecify.annotations.Nullable;
 
-/** Stored data fails a check. The node must not use this disk's contents again: it starts over as an empty one. */
+/** The log or the node's own state fails a check, so the node cannot go on. Damaged rows are only {@link Holes}. */
 public final class DamagedException extends RuntimeException {
     private static final long serialVersionUID = 1;
 

@@ -2,6 +2,7 @@ package io.lhstore.core.io;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Range;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One change to the {@link Rows}. After a restart, changes since the checkpoint are made again, in the same order. */
@@ -25,6 +26,18 @@ public sealed interface RowChange {
 
     /** Removes every version and marker in the range. It may be filled again, with older versions too. */
     record Clear(Range range) implements RowChange {}
+
+    /**
+     * In this span, versions that committed and markers that started up to that timestamp may be missing, and older
+     * versions may show in their place. A clear or a mend of the span ends it.
+     */
+    record Hole(Span span, long through) implements RowChange {}
+
+    /**
+     * Replaces all versions and holes in the span by these versions and holes, and adds these markers. No read sees a part
+     * of it, also after a crash. It is in no log: if a crash loses it, the holes are back.
+     */
+    record Mend(Span span, List<RowChange> rows) implements RowChange {}
 
     /** Replaces the stored checkpoint. */
     record SaveCheckpoint(Encoding checkpoint) implements RowChange {}

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The committed versions and rollback markers of all of a node's replicas, by encoded key. Locks never come here.
  * Writes are not durable until a flush, and a crash keeps some prefix of them. Thread-safe, with one writer. Any call
- * may throw {@link DamagedException}.
+ * may throw {@link DamagedException}, and a read {@link HoleException}.
  */
 public interface Rows {
     /** From {@link #outcome}: neither a version nor a marker. */
@@ -60,8 +60,14 @@ public interface Rows {
      * {@link #collect} had been allowed to remove by then. One thread uses it at a time.
      */
     interface Export extends AutoCloseable {
-        /** About this many bytes of versions and markers, as changes that rebuild them. Empty only at the end. */
+        /**
+         * About this many bytes of versions and markers, as changes that rebuild them. Empty only at the end. The holes
+         * come last, so nothing is known to be whole before that.
+         */
         List<RowChange> next(int bytes);
+
+        /** From now on it may leave out this key and the later ones. */
+        void endAt(ByteString key);
 
         @Override
         void close();
@@ -108,10 +114,7 @@ public interface Rows {
      * Whether a transaction that started then must not lock the key: the key has a version committed after the start,
      * or that transaction's marker.
      */
-    default boolean conflicts(ByteString key, long start) {
-        Version newest = read(key, Long.MAX_VALUE);
-        return (newest != null && newest.commit() > start) || outcome(key, start) != NO_OUTCOME;
-    }
+    boolean conflicts(ByteString key, long start);
 
     /**
      * What {@link #read} gives, less deletions, for the keys from {@code from} on that start with {@code prefix} and
@@ -137,7 +140,14 @@ public interface Rows {
     /** A scan of the keys whose version committed at {@code since} or later, deletions included. */
     Page changes(Query query);
 
-    Export export(Range range);
+    Export export(Span span);
+
+    default Export export(Range range) {
+        return export(Span.of(range));
+    }
+
+    /** As far as they have been found. It never waits, so the node's thread may ask. */
+    Holes holes();
 
     /** Like {@link #export}, but it has only a commit marker for each version, and reads no large value. */
     Export commits(Range range);

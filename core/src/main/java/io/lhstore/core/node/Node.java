@@ -5,6 +5,7 @@ import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.control.ControlGroup;
 import io.lhstore.core.io.Environment;
 import io.lhstore.core.io.Surroundings;
+import io.lhstore.core.mend.Mender;
 import io.lhstore.core.observe.Dispatcher;
 import io.lhstore.core.oracle.Oracle;
 import io.lhstore.core.oracle.OracleWatch;
@@ -59,6 +60,7 @@ public final class Node {
     private final Reporter reporter;
     private final Checkpoints checkpoints;
     private final Upkeep upkeep;
+    private final Mender mender;
     private final HighWater highWater;
     private final RecoveryDuties recovery;
     private final Activities activities;
@@ -91,6 +93,8 @@ public final class Node {
         reporter = new Reporter(context, replicas, membership, directory, router, sweeper);
         checkpoints = new Checkpoints(context, environment, replicas, membership, starts, highWater);
         upkeep = new Upkeep(context, replicas, environment.log(), oracleWatch);
+        mender = new Mender(context, replicas);
+        context.rows.mendWith(mender);
         lockMemory = new LockMemory(context, replicas, coordination, environment.network());
         activities = new Activities(context, replicas);
         recovery = new RecoveryDuties(context, replicas, highWater, succession::adopt);
@@ -180,6 +184,7 @@ public final class Node {
             highWater.tick();
             recovery.tick();
             upkeep.tick();
+            mender.tick();
             context.rows.writeSoon();
         }
     }
@@ -222,6 +227,7 @@ public final class Node {
                 .addAllObservers(dispatcher.loads())
                 .addAllWarnings(context.surroundings.warnings())
                 .addAllWarnings(succession.warnings());
+        mender.describe(info.getConditionBuilder());
         Inspection.describe(replicas, what, info);
         if (what.getActivity() != 0) {
             info.setActivity(activities.describe(what.getActivity()));
@@ -286,6 +292,8 @@ public final class Node {
                 case SNAPSHOT_PART -> lockMemory.intake.receive(from, message.getSnapshotPart());
                 case PROBE -> reporter.onProbe(from, message.getProbe());
                 case SPARED -> replicas.fullDisks.receive(message.getSpared());
+                case MEND_REQUEST -> mender.receive(from, message.getMendRequest());
+                case MEND_ANSWER -> mender.receive(from, message.getMendAnswer());
                 case SNAPSHOT_ACK -> replicas.receive(message.getSnapshotAck());
                 case JOIN, WELCOME, PLEDGE_REQUEST, PLEDGE, KIND_NOT_SET -> {}
             }

@@ -78,7 +78,12 @@ final class Listing {
                 tenure.context().settings.getInt(Setting.BATCH_BYTES),
                 true,
                 Shelved::is);
-        tenure.context().rows.inBulk((Rows rows) -> rows.changes(query), tenure.whileLasting(this::found));
+        tenure.context()
+                .rows
+                .inBulk(
+                        (Rows rows) -> rows.changes(query),
+                        tenure.whileLasting(this::found),
+                        tenure.whileLasting(hole -> tenure.context().rows.refuse(call, hole)));
     }
 
     private void found(Rows.Page page) {

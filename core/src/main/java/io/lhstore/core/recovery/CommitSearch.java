@@ -3,6 +3,7 @@ package io.lhstore.core.recovery;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Rows;
+import io.lhstore.core.io.Span;
 import io.lhstore.core.replica.Machine;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.runtime.Context;
@@ -37,7 +38,7 @@ final class CommitSearch {
         Machine machine = replica.machine();
         CommitSearch search =
                 new CommitSearch(context, Objects.requireNonNull(replica.range()), starts, findings, then);
-        context.rows.export(search.range, export -> {
+        context.rows.export(Span.of(search.range), export -> {
             if (replica.machine() == machine && search.range.equals(replica.range())) {
                 search.read(export);
             } else {
@@ -53,6 +54,11 @@ final class CommitSearch {
                     consider(version.key(), version.start(), version.commit());
                 } else if (row instanceof RowChange.CommitMarker marker) {
                     consider(marker.key(), marker.start(), marker.commit());
+                } else if (row instanceof RowChange.Hole hole
+                        && !context.rows.mending().isLost(hole.span())) {
+                    // The proof may come with the mend, so the search is made again.
+                    close(export);
+                    return;
                 }
             }
             if (rows.isEmpty()) {

@@ -1,6 +1,7 @@
 package io.lhstore.core.replica;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.io.Span;
 import io.lhstore.core.replica.EventLog.Kind;
 import io.lhstore.core.replica.chunks.RowChunks;
 import io.lhstore.core.replica.chunks.RowFeed;
@@ -63,6 +64,7 @@ final class SnapshotSender {
                 && machine != null
                 && !restingUntil.containsKey(destination)
                 && transfers.stream().noneMatch(transfer -> transfer.destination.equals(destination))
+                && !awaitsMend(replica, node)
                 && takeTurn(destination)) {
             leader.snapshotOffered(node);
             Transfer transfer = new Transfer(replica, leader, destination, new UnsentState(machine));
@@ -71,8 +73,13 @@ final class SnapshotSender {
         }
     }
 
-    /**
-     * Groups ask in the same order at every heartbeat. Without a queue, a few whose offers are refused until their parent
+    /** A copy with a hole could replace, or let a move remove, the last sound one. */
+    private boolean awaitsMend(Replica replica, int node) {
+        Range range = replica.range();
+        return range != null && context.rows.mending().putsOffSnapshot(replica.group(), Span.of(range), node);
+    }
+
+    /** * Groups ask in the same order at every heartbeat. Without a queue, a few whose offers are refused until their parent
      * has had its snapshot could keep the parent out for ever.
      */
     private boolean takeTurn(Destination destination) {

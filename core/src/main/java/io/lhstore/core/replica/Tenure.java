@@ -2,6 +2,7 @@ package io.lhstore.core.replica;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Rows;
+import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.raft.Leader;
 import java.util.ArrayDeque;
@@ -109,8 +110,13 @@ public final class Tenure {
         replica.wake();
     }
 
-    public <T> void read(Function<Rows, T> read, ToLongFunction<T> bytes, Consumer<T> done) {
-        context.rows.read(read, bytes, whileLasting(done));
+    /** If the read meets a hole, the call is refused, and {@code refused} runs in place of {@code done}. */
+    public <T> void read(
+            Call call, Function<Rows, T> read, ToLongFunction<T> bytes, Consumer<T> done, Runnable refused) {
+        context.rows.read(read, bytes, whileLasting(done), whileLasting(hole -> {
+            context.rows.refuse(call, hole);
+            refused.run();
+        }));
     }
 
     public void afterWritten(Runnable action) {

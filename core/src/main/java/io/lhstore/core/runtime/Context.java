@@ -41,7 +41,7 @@ public final class Context extends PeerContext {
                 settings.get(Setting.DISK_RESERVE_BYTES), disk, log, environment.rows(), this::backlogBytes);
         spill = new SharedSpill(
                 environment, counters, settings.get(Setting.DISK_RESERVE_BYTES), settings.get(Setting.TAIL_DISK_BYTES));
-        rows = new SharedRows(watched, log, layout, settings.get(Setting.BATCH_BYTES));
+        rows = new SharedRows(watched, log, layout, settings.get(Setting.BATCH_BYTES), counters);
     }
 
     public void identify(int id) {

@@ -2,13 +2,20 @@ package io.lhstore.core.runtime;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Environment;
+import io.lhstore.core.io.HoleException;
+import io.lhstore.core.io.Holes;
+import io.lhstore.core.io.Mending;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Rows;
+import io.lhstore.core.io.Span;
 import io.lhstore.core.io.Workers.Lane;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.core.settings.Counters;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Excused;
 import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.wire.Response.Code;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,6 +29,17 @@ import org.jspecify.annotations.Nullable;
  * that caused them are durable, so the rows are never ahead of the log.
  */
 public final class SharedRows {
+    /** Is told of each change as it is made. */
+    public interface Watcher {
+        void changed(RowChange change);
+
+        /** It may call the supplier on any thread. */
+        void changedLater(Supplier<List<RowChange>> changes);
+    }
+
+    /** How often a read that no call waits for tries a hole again. */
+    private static final long HOLE_RETRY_MICROS = 250_000;
+
     /** Enough to spread the cost of a hand-off, and few enough to keep a cold disk's queue busy. */
     private static final int READS_PER_TASK = 8;
 
@@ -32,6 +50,9 @@ public final class SharedRows {
     private final SharedLog log;
     private final Layout layout;
     private final long batchBytes;
+    private final Counters counters;
+    private Mending mending = Mending.NONE;
+    private @Nullable Watcher watcher;
 
     private RowBatch changes = new RowBatch();
     private List<Runnable> afterChanges = new ArrayList<>();
@@ -44,14 +65,35 @@ public final class SharedRows {
     /** Each does its read, and returns what to do with the result on the node's thread. */
     private List<Function<Rows, Fetched>> reads = new ArrayList<>();
 
-    SharedRows(Environment environment, SharedLog log, Layout layout, long batchBytes) {
+    SharedRows(Environment environment, SharedLog log, Layout layout, long batchBytes, Counters counters) {
+        this.counters = counters;
         this.layout = layout;
         this.environment = environment;
         this.log = log;
         this.batchBytes = batchBytes;
     }
 
+    public void mendWith(Mending mending) {
+        this.mending = mending;
+    }
+
+    public Mending mending() {
+        return mending;
+    }
+
+    /** They may lag behind the changes that are not written yet. */
+    public Holes holes() {
+        return environment.rows().holes();
+    }
+
+    public void watch(@Nullable Watcher watcher) {
+        this.watcher = watcher;
+    }
+
     public void change(RowChange change) {
+        if (watcher != null) {
+            watcher.changed(change);
+        }
         changes.add(change);
         changeBytes += ROW_OVERHEAD_BYTES;
         if (change instanceof RowChange.Version version) {
@@ -65,6 +107,9 @@ public final class SharedRows {
 
     /** So many changes of about that size each, which are made on the writing thread when their turn comes. */
     public void changeLater(int count, int bytesEach, Supplier<List<RowChange>> later) {
+        if (watcher != null) {
+            watcher.changedLater(later);
+        }
         long bytes = (long) count * (bytesEach + ROW_OVERHEAD_BYTES);
         changes.defer(later, bytes);
         changeBytes += bytes;
@@ -82,21 +127,26 @@ public final class SharedRows {
                 && (primary.equals(version.key())
                         ? excusal < excused.excusal().getVersion()
                         : excused.contains(Keys.position(primary)))) {
-            mark(version);
+            change(markerOf(version));
         }
         change(version);
     }
 
     /** From a snapshot, whose sender may not have made its markers yet. */
     public void receive(RowChange change) {
-        if (change instanceof RowChange.Version version && layout.excused().concerns(version.start())) {
-            mark(version);
-        }
-        change(change);
+        receive(change, this::change);
     }
 
-    private void mark(RowChange.Version version) {
-        change(new RowChange.CommitMarker(version.key(), version.start(), version.commit()));
+    /** The same for changes that are made elsewhere. */
+    public void receive(RowChange change, Consumer<RowChange> changes) {
+        if (change instanceof RowChange.Version version && layout.excused().concerns(version.start())) {
+            changes.accept(markerOf(version));
+        }
+        changes.accept(change);
+    }
+
+    private static RowChange markerOf(RowChange.Version version) {
+        return new RowChange.CommitMarker(version.key(), version.start(), version.commit());
     }
 
     /** Runs the action once reads see all earlier changes. */
@@ -110,25 +160,56 @@ public final class SharedRows {
     }
 
     /** Reads in a batch with others, which ends early once the {@code bytes} of its results are many. */
-    public <T> void read(Function<Rows, T> read, ToLongFunction<T> bytes, Consumer<T> done) {
-        Consumer<T> counted = counted(done);
-        enqueue(rows -> {
+    public <T> void read(
+            Function<Rows, T> read, ToLongFunction<T> bytes, Consumer<T> done, Consumer<HoleException> damaged) {
+        unfinishedReads++;
+        enqueue(rows -> attempt(rows, read, bytes, done, damaged));
+    }
+
+    private <T> Fetched attempt(
+            Rows rows,
+            Function<Rows, T> read,
+            ToLongFunction<T> bytes,
+            Consumer<T> done,
+            Consumer<HoleException> damaged) {
+        try {
             T result = read.apply(rows);
-            return new Fetched(() -> counted.accept(result), bytes.applyAsLong(result));
-        });
+            return new Fetched(() -> done.accept(result), bytes.applyAsLong(result));
+        } catch (HoleException hole) {
+            return new Fetched(() -> met(hole, damaged), 0);
+        }
+    }
+
+    private void met(HoleException hole, Consumer<HoleException> damaged) {
+        counters.add(Counter.DAMAGED_READS, 1);
+        mending.hasten(hole.key());
+        damaged.accept(hole);
+    }
+
+    private void finish(Fetched read) {
+        unfinishedReads--;
+        read.done().run();
+    }
+
+    /** Answers a call whose read has met a hole. Its sender tries again, unless there is nothing to wait for. */
+    public void refuse(Call call, HoleException hole) {
+        String loss = mending.loss(hole.key());
+        if (loss == null) {
+            call.reply(Code.RETRY, "damaged rows are being mended from another replica");
+            return;
+        }
+        // A later transaction may write the key. An outcome that is lost must not pass for a refusal.
+        Code code = switch (call.request().getOperationCase()) {
+            case PREWRITE -> Code.CONFLICT;
+            case COMMIT, CHECK -> Code.RETRY;
+            default -> Code.INVALID;
+        };
+        call.reply(code, "the disks are damaged: no replica has a sound copy of " + loss);
     }
 
     /** The reads that the workers have not finished. Behind a stuck disk, they outlast the requests that caused them. */
     public int unfinishedReads() {
         return unfinishedReads;
-    }
-
-    private <T> Consumer<T> counted(Consumer<T> done) {
-        unfinishedReads++;
-        return result -> {
-            unfinishedReads--;
-            done.accept(result);
-        };
     }
 
     /** See {@link Rows#readAtOnce}. A pass of the loop that has much to read leaves the rest to the reading threads. */
@@ -147,9 +228,16 @@ public final class SharedRows {
         }
     }
 
-    /** For work that may take long. */
+    /** For work that may take long. If it meets a hole, it is done again until that is gone, as if the disk were slow. */
     public <T> void inBulk(Function<Rows, T> work, Consumer<T> done) {
-        environment.workers().run(Lane.BULK, () -> work.apply(environment.rows()), counted(done));
+        inBulk(work, done, _ -> environment.workers().after(HOLE_RETRY_MICROS, () -> inBulk(work, done)));
+    }
+
+    public <T> void inBulk(Function<Rows, T> work, Consumer<T> done, Consumer<HoleException> damaged) {
+        unfinishedReads++;
+        environment
+                .workers()
+                .run(Lane.BULK, () -> attempt(environment.rows(), work, _ -> 0, done, damaged), this::finish);
     }
 
     public void inBulk(Consumer<Rows> work, Runnable done) {
@@ -165,8 +253,8 @@ public final class SharedRows {
     }
 
     /** The export holds exactly the changes made before this call. */
-    public void export(Range range, Consumer<Rows.Export> opened) {
-        open(rows -> rows.export(range), opened);
+    public void export(Span span, Consumer<Rows.Export> opened) {
+        open(rows -> rows.export(span), opened);
     }
 
     /** The same for {@link Rows#commits}. */
@@ -233,7 +321,7 @@ public final class SharedRows {
         List<Function<Rows, Fetched>> batch = reads;
         reads = new ArrayList<>();
         environment.workers().run(Lane.READ, () -> fetch(batch), fetched -> {
-            fetched.forEach(result -> result.done().run());
+            fetched.forEach(this::finish);
             batch.subList(fetched.size(), batch.size()).forEach(this::enqueue);
         });
     }

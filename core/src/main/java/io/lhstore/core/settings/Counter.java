@@ -57,6 +57,11 @@ public enum Counter {
     /** Times that a replica which lags had been sent all that its pace allowed. */
     CATCH_UP_PAUSES,
     REPLICAS_DISCARDED,
+    /** Reads that met damaged rows. */
+    DAMAGED_READS,
+    /** Pages of damaged rows that were replaced from another replica. */
+    MENDS,
+    MENDED_BYTES,
     /** Notifications handed to workers. */
     OBSERVER_TICKETS,
     OBSERVER_TICKETS_EXPIRED,

@@ -49,13 +49,16 @@ final class BulkQueue {
             waiting.remove();
         }
         waiting.add(new Waiting(
-                call,
-                () -> context.rows.inBulk(work, (T result) -> {
-                    running--;
-                    startWaiting();
-                    done.accept(result);
-                })));
+                call, () -> context.rows.inBulk(work, ending(done), ending(hole -> context.rows.refuse(call, hole)))));
         startWaiting();
+    }
+
+    private <T> Consumer<T> ending(Consumer<T> then) {
+        return result -> {
+            running--;
+            startWaiting();
+            then.accept(result);
+        };
     }
 
     void discount(int requests) {

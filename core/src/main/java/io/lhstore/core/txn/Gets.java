@@ -119,9 +119,11 @@ final class Gets {
                 return;
             }
             tenure.read(
+                    call,
                     rows -> Optional.ofNullable(rows.read(key, snapshot)),
                     version -> version.map(Version::bytes).orElse(0L),
-                    version -> found(shown(version.orElse(null))));
+                    version -> found(shown(version.orElse(null))),
+                    () -> {});
         }
 
         private @Nullable ByteString shown(@Nullable Version version) {

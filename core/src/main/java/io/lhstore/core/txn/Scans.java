@@ -71,7 +71,8 @@ public final class Scans {
         context.rows.inBulk(
                 (Rows rows) ->
                         page(rows, call.request(), range, bytes, Set.of(), ByteString.EMPTY, Sweeping.NONE_HIDDEN),
-                guard.apply(answer(call, applied, context::safePoint, context)));
+                guard.apply(answer(call, applied, context::safePoint, context)),
+                hole -> context.rows.refuse(call, hole));
     }
 
     void serve(Call call) {
@@ -172,7 +173,7 @@ public final class Scans {
         if (listing
                 || (!scan.getFilter().getUndo()
                         && ScanFilters.isRecent(call.request().getChanges().getSince(), lease.newestTimestamp()))) {
-            context.rows.read(read, page -> page.build().getSerializedSize(), done);
+            tenure.read(call, read, page -> page.build().getSerializedSize(), done, () -> {});
         } else {
             queue.run(call, read, done);
         }

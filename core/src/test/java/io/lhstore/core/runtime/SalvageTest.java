@@ -24,8 +24,8 @@ import org.junit.jupiter.api.Test;
 /** It is here, since only this package can make a bucket's rows. */
 @NullMarked
 class SalvageTest {
-    private final Bucket bucket =
-            new Bucket(0, BucketState.getDefaultInstance(), new SharedRows(null, null, new Layout(), 1 << 20), null);
+    private final Bucket bucket = new Bucket(
+            0, BucketState.getDefaultInstance(), new SharedRows(null, null, new Layout(), 1 << 20, null), null);
 
     @Test
     void aRowThatSalvageNeverWroteIsNotCountedAsTaken() {

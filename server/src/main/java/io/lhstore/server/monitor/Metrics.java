@@ -92,6 +92,8 @@ public final class Metrics {
         figures.put("disk_full", node.getDiskFull() ? 1 : 0);
         figures.put("disk_stuck", node.getCondition().getDiskStuck() ? 1 : 0);
         figures.put("erasure_late", node.getCondition().getErasureLate() ? 1 : 0);
+        figures.put("rows_holes", node.getCondition().getHoles());
+        figures.put("rows_lost", node.getCondition().getLostKeysCount() > 0 ? 1 : 0);
         figures.put("impaired", node.getCondition().getImpairment() == Impairment.UNIMPAIRED ? 0 : 1);
         figures.put("settling", node.getCondition().getSettling() ? 1 : 0);
         figures.put("queue_seconds", Unit.millisToSeconds(node.getQueueMillis()));

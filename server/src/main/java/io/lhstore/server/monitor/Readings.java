@@ -22,6 +22,9 @@ public record Readings(NodeInfo node, Map<String, Long> figures) {
         if (node.getCondition().getErasureLate()) {
             problems.add("erasure has missed its deadline");
         }
+        if (node.getCondition().getHoles() > 0) {
+            problems.add("some rows are damaged");
+        }
         if (node.getCondition().getControlSilent()) {
             problems.add("no leader of the control group answers");
         }

@@ -16,11 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The faults in which nodes forget, kept within the guarantee: one strike at a time, until they are proven again. */
 public final class DiskLoss {
-    static final Set<Fault> FAULTS =
-            EnumSet.of(Fault.EMPTY_DISK, Fault.EMPTY_DISKS, Fault.OLD_DISK, Fault.BIT_FLIP, Fault.DESTRUCTION);
+    static final Set<Fault> FAULTS = EnumSet.of(
+            Fault.EMPTY_DISK, Fault.EMPTY_DISKS, Fault.OLD_DISK, Fault.BIT_FLIP, Fault.ROT, Fault.DESTRUCTION);
 
     private final Cluster cluster;
     private final Dice dice;
+    private final Rotting rotting;
     private final Map<String, List<Disk>> copies = new HashMap<>();
     private final List<Host> suspects;
     private @Nullable Host forgetful;
@@ -29,6 +30,7 @@ public final class DiskLoss {
     public DiskLoss(Cluster cluster) {
         this.cluster = cluster;
         this.dice = cluster.world.newDice();
+        this.rotting = new Rotting(cluster);
         this.suspects = new ArrayList<>(cluster.hosts());
     }
 
@@ -38,7 +40,7 @@ public final class DiskLoss {
     }
 
     void copy(Host host) {
-        if (!host.isDamaged()) {
+        if (!host.isDamaged() && !rotting.isLeftOn(host)) {
             copies.computeIfAbsent(host.name(), name -> new ArrayList<>())
                     .add(host.disk().copy());
         }
@@ -46,7 +48,9 @@ public final class DiskLoss {
 
     /** Returns false if the guarantee or the size of the cluster does not allow it now. */
     public boolean strike(Fault fault, Host host) {
-        if (!host.equals(forgetful) && !hasRecovered()) {
+        if (fault == Fault.ROT) {
+            return ((forgetful != null && forgetful.isDestroyed()) || hasRecovered()) && rotting.strike(host);
+        } else if (rotting.isAnyLeft() || (!host.equals(forgetful) && !hasRecovered())) {
             return false;
         }
         List<Disk> old = copies.getOrDefault(host.name(), List.of());
@@ -56,7 +60,7 @@ public final class DiskLoss {
         forgetful = host;
         suspects.add(host);
         if (fault == Fault.BIT_FLIP) {
-            host.damage(dice.nextBoolean());
+            host.damageLog();
             return true;
         }
         host.crash();
@@ -72,7 +76,7 @@ public final class DiskLoss {
 
     /** Returns the nodes, which are stopped. There are none if another loss is still being made good. */
     public List<Host> emptySeveral() {
-        if (!hasRecovered() || cluster.hosts().stream().anyMatch(Host::isDestroyed)) {
+        if (rotting.isAnyLeft() || !hasRecovered() || cluster.hosts().stream().anyMatch(Host::isDestroyed)) {
             return List.of();
         }
         int group = dice.between(Groups.ORACLE, cluster.layout.buckets() - 1);

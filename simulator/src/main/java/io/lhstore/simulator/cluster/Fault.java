@@ -28,7 +28,10 @@ public enum Fault {
     /** Of several nodes of one group at once, perhaps all. The cluster must then answer rightly or not at all. */
     EMPTY_DISKS,
     OLD_DISK,
+    /** In the log. */
     BIT_FLIP,
+    /** Rows are lost from a table or a value file, also beside a machine that was destroyed. */
+    ROT,
     /** A machine never comes back. */
     DESTRUCTION,
     CLOCK,

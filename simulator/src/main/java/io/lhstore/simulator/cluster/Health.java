@@ -1,6 +1,7 @@
 package io.lhstore.simulator.cluster;
 
 import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Layout;
@@ -121,6 +122,11 @@ public final class Health {
 
     /** All replicas of a bucket hold the same versions and markers, and no disk holds anything else. */
     private @Nullable String rows() {
+        for (int id : nodes.keySet()) {
+            if (rows(id).isDamagedIn(Span.of(Range.ALL))) {
+                return "node " + id + " has damaged rows: " + rows(id).holes();
+            }
+        }
         long safePoint =
                 nodes.values().stream().mapToLong(NodeInfo::getSafePoint).max().orElse(0);
         Map<Integer, Integer> placedRows = new HashMap<>();

@@ -179,14 +179,10 @@ public final class Host implements Wires.Endpoint {
         disk.rows().crash(dice);
     }
 
-    /** Flips a bit in the rows, which the next read finds, or in the log, which the next start may find. */
-    public void damage(boolean rows) {
+    /** Flips a bit in the log, which the next start may find. */
+    public void damageLog() {
         damageExpected = true;
-        if (rows) {
-            disk.rows().flipBit();
-        } else {
-            disk.log().flipBit();
-        }
+        disk.log().flipBit();
     }
 
     /** Whether a flipped bit is still waiting to be found. */
@@ -417,9 +413,6 @@ public final class Host implements Wires.Endpoint {
             } catch (MemoryLog.FailedWrite e) {
                 world.note(name(), "failed log writes");
                 stopAndRestart();
-            } catch (DamagedException e) {
-                stopAndRestart();
-                discardDamagedDisk(e);
             }
         }
     }

@@ -28,6 +28,10 @@ record KeyHistory(List<Version> versions, List<RollbackMarker> markers, List<Com
         return new KeyHistory(more, markers, commits);
     }
 
+    KeyHistory withVersions(List<Version> others) {
+        return new KeyHistory(others, markers, commits);
+    }
+
     KeyHistory with(RollbackMarker marker) {
         if (markers.contains(marker)) {
             return this;

@@ -1,15 +1,18 @@
 package io.lhstore.simulator.world;
 
 import com.google.protobuf.ByteString;
-import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Encoding;
+import io.lhstore.core.io.Holes;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Clear;
 import io.lhstore.core.io.RowChange.CommitMarker;
+import io.lhstore.core.io.RowChange.Hole;
+import io.lhstore.core.io.RowChange.Mend;
 import io.lhstore.core.io.RowChange.RollbackMarker;
 import io.lhstore.core.io.RowChange.SaveCheckpoint;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
+import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import java.nio.ByteBuffer;
@@ -21,6 +24,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +34,8 @@ public final class MemoryRows implements Rows {
     private static final int KEYS_PER_PAGE = 7;
 
     /** What one write or one collection replaced. */
-    private record Undo(long sequence, ByteString checkpoint, List<Map.Entry<ByteString, KeyHistory>> histories) {}
+    private record Undo(
+            long sequence, ByteString checkpoint, Holes holes, List<Map.Entry<ByteString, KeyHistory>> histories) {}
 
     private final NavigableMap<ByteString, KeyHistory> keys = new TreeMap<>(Keys.ORDER);
     private final List<Undo> unflushed = new ArrayList<>();
@@ -45,7 +50,8 @@ public final class MemoryRows implements Rows {
     private long deletionsFrom = Long.MAX_VALUE;
     private long collected;
     private int openExports;
-    private boolean damaged;
+    private Holes holes = Holes.NONE;
+    private final Rot rot = new Rot();
 
     MemoryRows copy() {
         MemoryRows copy = new MemoryRows();
@@ -53,6 +59,8 @@ public final class MemoryRows implements Rows {
         copy.unflushed.addAll(unflushed);
         copy.checkpoint = checkpoint;
         copy.sequence = sequence;
+        copy.holes = holes;
+        copy.rot.inherit(rot);
         return copy;
     }
 
@@ -62,6 +70,7 @@ public final class MemoryRows implements Rows {
         for (Undo undo : unflushed.reversed().subList(0, lost)) {
             sequence = undo.sequence;
             checkpoint = undo.checkpoint;
+            holes = undo.holes;
             undo.histories.reversed().forEach(old -> put(old.getKey(), old.getValue()));
         }
         unflushed.clear();
@@ -71,9 +80,44 @@ public final class MemoryRows implements Rows {
         return lost;
     }
 
-    /** Every later read fails its checksum. */
-    public void flipBit() {
-        damaged = true;
+    /** The first read that comes near finds some of the span's rows gone. Of one key, it is only a version's value. */
+    public void rot(Span span, long seed) {
+        rot.add(span, seed);
+    }
+
+    /** Finds all rot, as a scrub does. */
+    public void scrub() {
+        notice(_ -> true);
+    }
+
+    /** Found or not. */
+    public boolean isDamagedIn(Span span) {
+        return rot.overlaps(span) || !holes.within(span).isEmpty();
+    }
+
+    /** Also if a crash would bring a hole back. */
+    public boolean mayBeDamagedIn(Span span) {
+        return isDamagedIn(span)
+                || unflushed.stream().anyMatch(undo -> !undo.holes.within(span).isEmpty());
+    }
+
+    public List<ByteString> keys() {
+        return List.copyOf(keys.keySet());
+    }
+
+    @Override
+    public Holes holes() {
+        return holes;
+    }
+
+    private void notice(Predicate<Span> isRead) {
+        for (Rot.Spot spot : rot.take(isRead)) {
+            // What has rotted was on the disk, and so is its hole at once.
+            flush();
+            collectedAt = 0;
+            Hole hole = rot.strike(spot, keys);
+            holes = hole == null ? holes : holes.with(hole);
+        }
     }
 
     /** Versions and markers that were collected since the last call. */
@@ -116,18 +160,31 @@ public final class MemoryRows implements Rows {
         changes.forEach(witness);
         Undo undo = beginWrite();
         this.sequence = Math.max(this.sequence, sequence);
-        for (RowChange change : changes) {
-            switch (change) {
-                case Version version ->
-                    replace(version.key(), history(version.key()).with(version), undo);
-                case RollbackMarker marker ->
-                    replace(marker.key(), history(marker.key()).with(marker), undo);
-                case CommitMarker marker ->
-                    replace(marker.key(), history(marker.key()).with(marker), undo);
-                case Clear clear ->
-                    List.copyOf(within(clear.range()).keySet()).forEach(key -> replace(key, KeyHistory.EMPTY, undo));
-                case SaveCheckpoint save -> save(save.checkpoint());
+        changes.forEach(change -> write(change, undo));
+    }
+
+    private void write(RowChange change, Undo undo) {
+        rot.note(change);
+        switch (change) {
+            case Version version ->
+                replace(version.key(), history(version.key()).with(version), undo);
+            case RollbackMarker marker ->
+                replace(marker.key(), history(marker.key()).with(marker), undo);
+            case CommitMarker marker ->
+                replace(marker.key(), history(marker.key()).with(marker), undo);
+            case Clear clear -> {
+                List.copyOf(within(clear.range()).keySet()).forEach(key -> replace(key, KeyHistory.EMPTY, undo));
+                holes = holes.without(Span.of(clear.range()));
             }
+            case Hole hole -> holes = holes.with(hole);
+            case Mend mend -> {
+                for (ByteString key : List.copyOf(within(mend.span()).keySet())) {
+                    replace(key, history(key).withVersions(List.of()), undo);
+                }
+                holes = holes.without(mend.span());
+                mend.rows().forEach(row -> write(row, undo));
+            }
+            case SaveCheckpoint save -> save(save.checkpoint());
         }
     }
 
@@ -165,19 +222,23 @@ public final class MemoryRows implements Rows {
 
     @Override
     public @Nullable Version read(ByteString key, long before) {
-        checkIntact();
-        return history(key).read(before);
+        notice(span -> span.contains(key));
+        Version version = history(key).read(before);
+        holes.check(key, version == null ? 0 : version.commit());
+        return version;
     }
 
     /** Declines about half, so that both ways of reading are taken. */
     @Override
     public @Nullable Answer readAtOnce(ByteString key, long before) {
-        return damaged || Long.bitCount(key.hashCode() + before) % 2 == 0 ? null : new Answer(read(key, before));
+        return isDamagedIn(Span.of(key)) || Long.bitCount(key.hashCode() + before) % 2 == 0
+                ? null
+                : new Answer(read(key, before));
     }
 
     @Override
     public long outcome(ByteString key, long start) {
-        checkIntact();
+        notice(span -> span.contains(key));
         KeyHistory history = history(key);
         for (Version version : history.versions()) {
             if (version.start() == start) {
@@ -189,12 +250,36 @@ public final class MemoryRows implements Rows {
                 return marker.commit();
             }
         }
+        holes.check(key, start);
         return history.markers().contains(new RollbackMarker(key, start)) ? ROLLED_BACK : NO_OUTCOME;
     }
 
     @Override
+    public boolean conflicts(ByteString key, long start) {
+        notice(span -> span.contains(key));
+        Version newest = history(key).read(Long.MAX_VALUE);
+        return (newest != null && newest.commit() > start) || outcome(key, start) != NO_OUTCOME;
+    }
+
+    @Override
     public Page changes(Query query) {
-        checkIntact();
+        Page page = page(query);
+        ByteString end = page.resume() != null
+                ? page.resume()
+                : Span.of(new Range(0, query.lastPosition())).to();
+        Span passed = new Span(query.from(), end).startingAt(query.prefix());
+        if (rot.overlaps(passed)) {
+            notice(passed::overlaps);
+            return changes(query);
+        }
+        holes.check(query, page, key -> {
+            Version version = history(key).read(query.before());
+            return version == null ? 0 : version.commit();
+        });
+        return page;
+    }
+
+    private Page page(Query query) {
         List<Version> page = new ArrayList<>();
         long size = 0;
         int visited = 0;
@@ -219,8 +304,12 @@ public final class MemoryRows implements Rows {
     }
 
     @Override
-    public Export export(Range range) {
-        return export(everything(range));
+    public Export export(Span span) {
+        notice(span::overlaps);
+        List<RowChange> changes = new ArrayList<>();
+        within(span).values().forEach(history -> changes.addAll(history.changes()));
+        changes.addAll(holes.within(span));
+        return export(changes);
     }
 
     @Override
@@ -252,7 +341,6 @@ public final class MemoryRows implements Rows {
             @Override
             public List<RowChange> next(int bytes) {
                 Violation.unless(!closed, () -> "an export was read after it was closed");
-                checkIntact();
                 List<RowChange> chunk = new ArrayList<>();
                 for (long size = 0; size < bytes && !rest.isEmpty(); ) {
                     chunk.add(rest.remove());
@@ -260,6 +348,9 @@ public final class MemoryRows implements Rows {
                 }
                 return chunk;
             }
+
+            @Override
+            public void endAt(ByteString key) {}
 
             @Override
             public void close() {
@@ -287,7 +378,13 @@ public final class MemoryRows implements Rows {
         for (ByteString key : List.copyOf(keys.keySet())) {
             KeyHistory all = history(key);
             KeyHistory kept = all.collected(safePoint, commitsFrom, deletionsFrom);
+            Hole hole = holes.at(key);
+            Version oldest = all.read(safePoint);
+            if (hole != null && hole.span().isOneKey() && oldest != null && oldest.commit() > hole.through()) {
+                holes = holes.without(hole.span());
+            }
             if (kept.size() < all.size()) {
+                rot.bury(all, kept);
                 collected += all.size() - kept.size();
                 replace(key, kept, undo);
             }
@@ -309,7 +406,7 @@ public final class MemoryRows implements Rows {
 
     private Undo beginWrite() {
         collectedAt = 0;
-        unflushed.add(new Undo(sequence, checkpoint, new ArrayList<>()));
+        unflushed.add(new Undo(sequence, checkpoint, holes, new ArrayList<>()));
         return unflushed.getLast();
     }
 
@@ -333,9 +430,7 @@ public final class MemoryRows implements Rows {
                 : keys.subMap(first, true, Keys.startOf(range.last() + 1), false);
     }
 
-    private void checkIntact() {
-        if (damaged) {
-            throw new DamagedException("simulated checksum failure", null);
-        }
+    private NavigableMap<ByteString, KeyHistory> within(Span span) {
+        return keys.subMap(span.from(), true, span.to(), false);
     }
 }

@@ -2,6 +2,7 @@ package io.lhstore.storage.gc;
 
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.os.ThreadPriority;
+import io.lhstore.storage.rocks.Damage;
 import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rows.DeadRanges;
 import io.lhstore.storage.rows.Staging;
@@ -100,10 +101,11 @@ public final class Compactor implements AutoCloseable {
             compaction.run(begin());
             return true;
         } catch (RocksDBException e) {
-            if (Database.is(e, Status.Code.Corruption)) {
+            if (Database.is(e, Status.Code.Corruption) && !Damage.namesDamagedTable(e.getMessage())) {
                 throw database.failure(e);
             }
-            // Other failures, such as too little room, only put the work off; one that matters also fails writes.
+            // Other failures, such as too little room or a table to be salvaged, only put the work off; one that
+            // matters also fails writes.
             return false;
         } finally {
             end();

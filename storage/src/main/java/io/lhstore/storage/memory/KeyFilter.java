@@ -5,6 +5,7 @@ import io.lhstore.protocol.Range;
 import io.lhstore.storage.record.FlatKey;
 import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.View;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -63,17 +64,21 @@ public final class KeyFilter {
     }
 
     public void buildSome() throws RocksDBException {
-        if (cursor == null || full) {
-            return;
+        if (cursor != null && !full) {
+            cursor = database.salvaging(() -> Optional.ofNullable(addSome())).orElse(null);
+            complete = cursor == null;
         }
+    }
+
+    /** Returns where to go on. */
+    private byte @Nullable [] addSome() throws RocksDBException {
         try (View view = View.until(Database.after(Range.ALL.last()), null);
                 RocksIterator keys = database.rocks.newIterator(view.options.setFillCache(false))) {
             keys.seek(cursor);
             for (int seen = 0; seen < KEYS_PER_CALL && Database.hasEntry(keys); seen++, keys.next()) {
                 add(new FlatKey(UnsafeByteOperations.unsafeWrap(keys.key())));
             }
-            cursor = Database.hasEntry(keys) ? keys.key() : null;
-            complete = cursor == null;
+            return Database.hasEntry(keys) ? keys.key() : null;
         }
     }
 

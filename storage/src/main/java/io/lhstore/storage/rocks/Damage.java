@@ -1,7 +1,10 @@
 package io.lhstore.storage.rocks;
 
+import java.nio.file.Path;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
@@ -9,21 +12,42 @@ import org.rocksdb.Status;
  * Tells damage from a doubt. RocksDB also says "corruption" of a sound file that a newer version wrote, and a node that
  * finds damage starts over with an empty disk. So only what no version or option can explain counts.
  */
-final class Damage {
+public final class Damage {
+    /** RocksDB parses a table's properties before it looks at their checksum, and then does not name the table. */
+    private static final String UNPARSED = "properties unsorted|bad entry in block|bad block contents";
+
     private static final Pattern LOST_OR_ALTERED = Pattern.compile(
             "checksum mismatch|size mismatch|too short|truncated|bad record length|CURRENT file|No such file or directory"
-                    + "|entry in MANIFEST",
+                    + "|entry in MANIFEST|Bad (table|extended) magic number|unsupported checksum type|" + UNPARSED,
             Pattern.CASE_INSENSITIVE);
+
+    private static final Pattern TABLE = Pattern.compile("\\b\\d{6,}\\.sst\\b");
 
     private Damage() {}
 
-    static boolean isProvenBy(RocksDBException e) {
+    /** The table in that folder which a message of RocksDB calls damaged or missing, if any. */
+    public static @Nullable Path tableIn(@Nullable String message, Path folder) {
+        Matcher table = TABLE.matcher(String.valueOf(message));
+        return LOST_OR_ALTERED.matcher(String.valueOf(message)).find() && table.find()
+                ? folder.resolve(table.group())
+                : null;
+    }
+
+    public static boolean isOfUnnamedTable(@Nullable String message) {
+        return Pattern.compile(UNPARSED).matcher(String.valueOf(message)).find();
+    }
+
+    public static boolean namesDamagedTable(@Nullable String message) {
+        return tableIn(message, Path.of("")) != null;
+    }
+
+    public static boolean isProvenBy(RocksDBException e) {
         return (Database.is(e, Status.Code.Corruption) || Database.is(e, Status.Code.IOError))
                 && LOST_OR_ALTERED.matcher(String.valueOf(e.getMessage())).find();
     }
 
     /** Whether RocksDB has read the files and refuses them. It also says "corruption" of one that it could not read. */
-    static boolean isLastingDoubt(RocksDBException e) {
+    public static boolean isLastingDoubt(RocksDBException e) {
         return Stream.of(Status.Code.Corruption, Status.Code.NotSupported, Status.Code.InvalidArgument)
                         .anyMatch(code -> Database.is(e, code))
                 && !String.valueOf(e.getMessage()).contains("IO error");

@@ -1,7 +1,5 @@
 package io.lhstore.storage.rocks;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
@@ -10,6 +8,7 @@ import io.lhstore.storage.os.ThreadPriority;
 import io.lhstore.storage.os.UnusableFolderException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,14 +23,16 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.StampedLock;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractEventListener;
-import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactionOptions;
+import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableDBOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
+import org.rocksdb.RocksIteratorInterface;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
@@ -49,8 +50,16 @@ public final class Database {
         void run() throws RocksDBException;
     }
 
+    /** Makes a table usable that this message of RocksDB calls damaged. Returns whether it has changed anything. */
+    public interface Salvager {
+        boolean salvage(Path table, String report);
+    }
+
     private static final Logger LOG = LoggerFactory.getLogger(Database.class);
     private static final long REVIEW_MILLIS = 200;
+
+    /** Another thread may have salvaged the table first, or a read may have failed by chance. */
+    private static final int FRUITLESS_SALVAGES = 3;
 
     public final RocksDB rocks;
     public final Tuning tuning;
@@ -75,6 +84,12 @@ public final class Database {
     private final ScheduledExecutorService rescuer =
             Executors.newSingleThreadScheduledExecutor(ThreadPriority.BACKGROUND.threads("rows-piecewise"));
     private final CompactionRoom room;
+    private final DamagedCompactions damagedCompactions;
+    private final Arena listening = Arena.ofAuto();
+    private volatile @Nullable Salvager salvager;
+
+    /** Why a table that holds up compactions could not be salvaged. */
+    private volatile @Nullable RuntimeException unsalvaged;
 
     /** When each flush in progress began. */
     private final Queue<Long> flushNanos = new ConcurrentLinkedQueue<>();
@@ -98,18 +113,14 @@ public final class Database {
         } catch (RocksDBException e) {
             throw new IOException(explain(e), e);
         }
+        damagedCompactions = new DamagedCompactions();
+        damagedCompactions.listenTo(tuning.database.setListeners(List.of(listeners)), listening);
         List<ColumnFamilyHandle> families = new ArrayList<>();
         try {
             rocks = RocksDB.open(
-                    tuning.database
-                            .setListeners(List.of(listeners))
-                            .setCreateIfMissing(create)
-                            .setCreateMissingColumnFamilies(create),
+                    tuning.database.setCreateIfMissing(create).setCreateMissingColumnFamilies(create),
                     folder.toString(),
-                    List.of(
-                            new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuning.versions),
-                            new ColumnFamilyDescriptor("notes".getBytes(US_ASCII), tuning.small),
-                            new ColumnFamilyDescriptor("state".getBytes(US_ASCII), tuning.small)),
+                    tuning.families(),
                     families);
         } catch (RocksDBException e) {
             tuning.close();
@@ -137,7 +148,7 @@ public final class Database {
             reviewer.scheduleWithFixedDelay(
                     () -> ifOpen(this::reviewRoom), REVIEW_MILLIS, REVIEW_MILLIS, TimeUnit.MILLISECONDS);
             rescuer.scheduleWithFixedDelay(
-                    this::makeCompactionsFit, REVIEW_MILLIS, REVIEW_MILLIS, TimeUnit.MILLISECONDS);
+                    this::rescueCompactions, REVIEW_MILLIS, REVIEW_MILLIS, TimeUnit.MILLISECONDS);
         } catch (RuntimeException e) {
             close(() -> {});
             throw e;
@@ -151,12 +162,68 @@ public final class Database {
             if (closed) {
                 throw new IllegalStateException("The rows in " + folder + " are closed");
             }
+            RuntimeException stop = unsalvaged;
+            if (stop != null) {
+                throw stop;
+            }
             return call.call();
         } catch (RocksDBException e) {
             throw failure(e);
         } finally {
             guard.unlockRead(held);
         }
+    }
+
+    public void salvageWith(Salvager salvager) {
+        this.salvager = salvager;
+    }
+
+    /**
+     * Within a {@link #call}: makes the read again after each damaged table that it meets has been salvaged. It may then
+     * miss keys, so it must go by the holes.
+     */
+    public <T> T salvaging(Call<T> read) throws RocksDBException {
+        for (int fruitless = 0; ; ) {
+            try {
+                return read.call();
+            } catch (RocksDBException | DamagedException e) {
+                String report = String.valueOf(e.getMessage());
+                if (!Damage.namesDamagedTable(report)) {
+                    throw e;
+                } else if (!salvage(report) && ++fruitless == FRUITLESS_SALVAGES) {
+                    throw notSalvaged(e);
+                }
+            }
+        }
+    }
+
+    private boolean salvage(String report) {
+        Salvager current = salvager;
+        Path table = Damage.tableIn(report, folder);
+        return current != null && table != null && current.salvage(table, report);
+    }
+
+    /** Compacts a table by itself, which needs only its data and what is in memory. Returns false if that was put off. */
+    public boolean rewrite(Table table) {
+        try (CompactionOptions options = new CompactionOptions().setCompression(CompressionType.LZ4_COMPRESSION)) {
+            List<String> name = List.of(table.path().getFileName().toString());
+            rocks.compactFiles(options, table.hasVersions() ? versions : notes, name, table.level(), 0, null);
+            return true;
+        } catch (RocksDBException e) {
+            if (Damage.isProvenBy(e)) {
+                throw notSalvaged(e);
+            }
+            LOG.debug("The rewriting of {} is put off", table.path(), e);
+            return false;
+        }
+    }
+
+    /** A start can drop the table, so this is no reason to give up the folder. */
+    private UncheckedIOException notSalvaged(Exception cause) {
+        return new UncheckedIOException(
+                "Cannot read a table in " + folder + " (" + cause.getMessage()
+                        + "). The data was kept: start the node again, and it does without that table.",
+                new IOException(cause));
     }
 
     public void run(Action action) {
@@ -194,7 +261,14 @@ public final class Database {
         }
     }
 
-    private void makeCompactionsFit() {
+    private void rescueCompactions() {
+        try {
+            if (salvager != null) {
+                damagedCompactions.take().forEach(this::salvage);
+            }
+        } catch (RuntimeException e) {
+            unsalvaged = e;
+        }
         try {
             room.compactRefusedInPieces();
             room.holdSpareRoom();
@@ -321,7 +395,7 @@ public final class Database {
     }
 
     /** An iterator that meets an error looks as if it had reached the end. */
-    public static boolean hasEntry(RocksIterator iterator) throws RocksDBException {
+    public static boolean hasEntry(RocksIteratorInterface iterator) throws RocksDBException {
         if (iterator.isValid()) {
             return true;
         }

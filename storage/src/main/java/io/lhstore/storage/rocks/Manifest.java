@@ -2,18 +2,21 @@ package io.lhstore.storage.rocks;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.protobuf.CodedOutputStream;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.storage.os.Disk;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.zip.CRC32C;
 
 /**
- * Checks the records of RocksDB's manifest before RocksDB reads them. Its reader goes by a record's type before it has
+ * Does to RocksDB's manifest what RocksDB does not: it takes a table out, and checks the records first. RocksDB's reader goes by a record's type before it has
  * looked at the checksum, and at the types of a recycled log it spins for ever.
  */
 final class Manifest {
@@ -27,7 +30,48 @@ final class Manifest {
 
     private static final int CHECKSUM_MASK = 0xa282ead8;
 
+    // The fields of a record that name a column family, and a table that goes.
+    private static final int FAMILY = 200;
+    private static final int REMOVED_TABLE = 6;
+
+    // The types of a record that is whole, and of the first and the last part of one.
+    private static final byte WHOLE = 1;
+    private static final byte FIRST = 2;
+    private static final byte LAST = LAST_PLAIN_TYPE;
+
     private Manifest() {}
+
+    /** The manifest must end in a whole record, and RocksDB must be closed. */
+    static void appendRemoval(Path folder, Table table) throws IOException {
+        ByteArrayOutputStream edit = new ByteArrayOutputStream();
+        CodedOutputStream fields = CodedOutputStream.newInstance(edit);
+        for (long field : new long[] {REMOVED_TABLE, table.level(), table.number(), FAMILY, table.family()}) {
+            fields.writeUInt64NoTag(field);
+        }
+        fields.flush();
+
+        try (FileChannel file = FileChannel.open(folder.resolve(name(folder)), StandardOpenOption.WRITE)) {
+            ByteBuffer payload = ByteBuffer.wrap(edit.toByteArray());
+            ByteBuffer out =
+                    ByteBuffer.allocate(3 * HEADER_BYTES + payload.limit()).order(ByteOrder.LITTLE_ENDIAN);
+            int room = (int) (BLOCK_BYTES - file.size() % BLOCK_BYTES) - HEADER_BYTES;
+            if (room >= 0 && room < payload.limit()) {
+                put(FIRST, payload.slice(0, room), out);
+                put(LAST, payload.position(room), out);
+            } else {
+                put(WHOLE, payload, out.position(room < 0 ? room + HEADER_BYTES : 0));
+            }
+            Disk.write(file, file.size(), out.flip());
+            file.force(true);
+        }
+    }
+
+    private static void put(byte type, ByteBuffer payload, ByteBuffer out) {
+        int at = out.position();
+        int typeAt = at + HEADER_BYTES - 1;
+        out.putInt(0).putShort((short) payload.remaining()).put(type).put(payload);
+        out.putInt(at, checksum(out.slice(typeAt, out.position() - typeAt)));
+    }
 
     static String name(Path folder) throws IOException {
         return Files.readString(folder.resolve("CURRENT"), ISO_8859_1).strip();

@@ -122,7 +122,7 @@ public final class NativeLibrary {
     }
 
     /** Frees a string that RocksDB returned. */
-    private static @Nullable String take(MemorySegment text) throws Throwable {
+    static @Nullable String take(MemorySegment text) throws Throwable {
         if (text.equals(MemorySegment.NULL)) {
             return null;
         }
@@ -138,16 +138,15 @@ public final class NativeLibrary {
 
     /** Looked up on first use, when the library is loaded. */
     private static final class Functions {
-        static final MethodHandle RAISE = find(
+        static final MethodHandle RAISE = function(
                 "rocksdb_increase_full_history_ts_low",
                 FunctionDescriptor.ofVoid(ADDRESS, ADDRESS, ADDRESS, JAVA_LONG, ADDRESS));
-        static final MethodHandle FLOOR = find(
+        static final MethodHandle FLOOR = function(
                 "rocksdb_get_full_history_ts_low", FunctionDescriptor.of(ADDRESS, ADDRESS, ADDRESS, ADDRESS, ADDRESS));
-        static final MethodHandle FREE = find("rocksdb_free", FunctionDescriptor.ofVoid(ADDRESS));
+        static final MethodHandle FREE = function("rocksdb_free", FunctionDescriptor.ofVoid(ADDRESS));
+    }
 
-        private static MethodHandle find(String name, FunctionDescriptor descriptor) {
-            return Linker.nativeLinker()
-                    .downcallHandle(SymbolLookup.loaderLookup().findOrThrow(name), descriptor);
-        }
+    static MethodHandle function(String name, FunctionDescriptor descriptor) {
+        return Linker.nativeLinker().downcallHandle(SymbolLookup.loaderLookup().findOrThrow(name), descriptor);
     }
 }

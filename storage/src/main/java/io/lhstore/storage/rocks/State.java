@@ -15,7 +15,7 @@ public enum State {
     CHECKPOINT,
     /** See {@code CheckpointFiles}. */
     CHECKPOINT_FILE,
-    /** The highest log sequence, and the last stamp. */
+    /** The highest log sequence, the last stamp, and the newest start of a rollback marker. */
     PROGRESS,
     /** See {@code SizeSample}. */
     SAMPLE,
@@ -29,6 +29,10 @@ public enum State {
     VALUE_RANGES,
     /** See {@code LongBurials}. */
     BURIAL,
+    /** See {@code HoleLedger}. */
+    HOLES,
+    /** See {@code VersionReader#mended}. */
+    MENDED,
     /** See {@code Sectors}. */
     ERASED;
 

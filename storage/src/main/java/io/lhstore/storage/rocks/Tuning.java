@@ -1,9 +1,12 @@
 package io.lhstore.storage.rocks;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.lhstore.storage.os.ThreadPriority;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -12,11 +15,13 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ChecksumType;
+import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
 import org.rocksdb.Priority;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksObject;
@@ -98,6 +103,7 @@ public final class Tuning implements AutoCloseable {
         cache = new LRUCache(cacheBytes, -1, false, INDEX_SHARE, 0);
         // A filter that has to be read from the disk costs as much as the block that it might spare.
         boolean skipsLastFilters = storedBytes > STORED_PER_FILTER_BYTE * cacheBytes * 2 / 3;
+        // A table with a blanked block has fewer entries than it says, so compactions must not count them.
         database = accepted(DBOptions.getDBOptionsFromProps(
                 parse("""
                 atomic_flush=true
@@ -105,6 +111,7 @@ public final class Tuning implements AutoCloseable {
                 allow_concurrent_memtable_write=false
                 allow_fallocate=false
                 bytes_per_sync=1048576
+                compaction_verify_record_count=false
                 compaction_readahead_size=524288
                 max_background_flushes=%d
                 max_background_compactions=%d
@@ -131,6 +138,23 @@ public final class Tuning implements AutoCloseable {
                 optimize_filters_for_hits=%b
                 """.formatted(LEVEL0_TABLES, LEVELS, skipsLastFilters));
         small = family(stageBytes / 4, "");
+    }
+
+    List<ColumnFamilyDescriptor> families() {
+        return Table.FAMILIES.stream()
+                .map(name ->
+                        new ColumnFamilyDescriptor(name.getBytes(US_ASCII), name.equals("default") ? versions : small))
+                .toList();
+    }
+
+    /** For reading one table straight from the disk. */
+    public static Options forOneTable(boolean hasVersions) throws RocksDBException {
+        Properties own = parse("comparator=leveldb.BytewiseComparator" + (hasVersions ? ".u64ts" : ""));
+        try (DBOptions database = new DBOptions();
+                ColumnFamilyOptions family = accepted(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(own))) {
+            return new Options(
+                    database, family.setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true)));
+        }
     }
 
     /** RocksDB can lower its threads' priority only all the way, but they inherit that of the one that starts them. */

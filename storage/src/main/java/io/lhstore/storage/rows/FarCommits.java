@@ -177,7 +177,8 @@ public final class FarCommits {
     private Stored anew(Stored stored, long stamp) {
         Version version = stored.load(values);
         if (version == null) {
-            throw VersionReader.lostValue();
+            reader.noteLost(stored);
+            return stored.withStamp(stamp);
         }
         ByteBuffer out = ByteBuffer.allocate(Stored.MAX_BYTES);
         Stored.encode(version, stamp, values, out);

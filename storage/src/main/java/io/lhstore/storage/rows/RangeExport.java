@@ -7,18 +7,20 @@ import io.lhstore.core.io.RowChange.CommitMarker;
 import io.lhstore.core.io.RowChange.RollbackMarker;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
+import io.lhstore.core.io.Span;
+import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.record.Note;
 import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.View;
+import io.lhstore.storage.salvage.HoleLedger;
 import io.lhstore.storage.values.ValueLog;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -27,7 +29,7 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 
-/** A range at a RocksDB snapshot: key by key, each key's versions oldest first, and then the markers. */
+/** A span at a RocksDB snapshot: key by key, each key's versions oldest first, then the markers, and then the holes. */
 public final class RangeExport implements Rows.Export {
     private static final int CHANGE_OVERHEAD_BYTES = 16;
     private static final int WINDOW_VERSIONS = 1024;
@@ -35,6 +37,7 @@ public final class RangeExport implements Rows.Export {
     private final Database database;
     private final VersionReader reader;
     private final ValueLog values;
+    private final HoleLedger ledger;
     private final Range range;
     private final RowWriter.Pinned pinned;
     private final long safePoint;
@@ -44,13 +47,23 @@ public final class RangeExport implements Rows.Export {
     /** Made on first use, so that the opening waits for neither a drain nor the disk. */
     private @Nullable Cursor cursor;
 
+    /** What is left of the versions. */
+    private Span keysLeft;
+
+    private Span span;
+
+    /** Where the markers go on. */
+    private byte[] nextNote;
+
+    private boolean hasGivenHoles;
     private boolean released;
 
     public RangeExport(
             Database database,
             VersionReader reader,
             ValueLog values,
-            Range range,
+            HoleLedger ledger,
+            Span span,
             RowWriter.Pinned pinned,
             long safePoint,
             boolean commitsOnly,
@@ -58,7 +71,11 @@ public final class RangeExport implements Rows.Export {
         this.database = database;
         this.reader = reader;
         this.values = values;
-        this.range = range;
+        this.ledger = ledger;
+        this.span = span;
+        keysLeft = span;
+        nextNote = span.from().toByteArray();
+        range = span.positions();
         this.pinned = pinned;
         this.safePoint = safePoint;
         this.commitsOnly = commitsOnly;
@@ -83,37 +100,76 @@ public final class RangeExport implements Rows.Export {
         if (released) {
             throw new IllegalStateException("The export is closed");
         }
+        Chunk chunk = new Chunk(bytes);
+        database.salvaging(() -> fill(chunk));
+        if (chunk.changes.isEmpty() && !hasGivenHoles) {
+            hasGivenHoles = true;
+            return List.copyOf(ledger.since(pinned.holes()).within(span));
+        }
+        return chunk.changes;
+    }
+
+    private static final class Chunk {
+        final List<RowChange> changes = new ArrayList<>();
+        long room;
+
+        Chunk(long room) {
+            this.room = room;
+        }
+
+        void add(RowChange change, ByteString key) {
+            changes.add(change);
+            room -= CHANGE_OVERHEAD_BYTES + (change instanceof Version version ? Stored.bytesOf(version) : key.size());
+        }
+    }
+
+    /** After a failure it goes on with new iterators, and may give the last few versions or markers again. */
+    private Chunk fill(Chunk chunk) throws RocksDBException {
         if (cursor == null) {
             cursor = new Cursor(Staging.join(pinned.snapshot()));
         }
-        List<RowChange> changes = new ArrayList<>();
-        long size = 0;
-        for (Stored stored; size < bytes && (stored = cursor.nextVersion()) != null; ) {
-            RowChange change =
-                    commitsOnly ? new CommitMarker(stored.key, stored.start(), stored.commit()) : load(stored);
-            changes.add(change);
-            size += CHANGE_OVERHEAD_BYTES
-                    + (change instanceof Version version ? Stored.bytesOf(version) : stored.key.size());
+        try {
+            addVersions(cursor, chunk);
+            addMarkers(cursor.notes, chunk);
+            return chunk;
+        } catch (RocksDBException e) {
+            cursor.close();
+            cursor = null;
+            throw e;
         }
-        for (; !commitsOnly && size < bytes && Database.hasEntry(cursor.notes); cursor.notes.next()) {
-            Note note = Note.decode(cursor.notes.key());
-            if (note.kind() != Note.Kind.DELETION) {
-                changes.add(
-                        note.kind() == Note.Kind.ROLLBACK
-                                ? new RollbackMarker(note.key(), note.time())
-                                : new CommitMarker(note.key(), note.time(), Note.commitIn(cursor.notes.value())));
-                size += CHANGE_OVERHEAD_BYTES + note.key().size();
-            }
-        }
-        return changes;
     }
 
-    private Version load(Stored stored) {
-        Version version = stored.load(values);
-        if (version == null) {
-            throw VersionReader.lostValue();
+    private void addVersions(Cursor from, Chunk chunk) throws RocksDBException {
+        for (Stored stored; chunk.room > 0 && (stored = from.nextVersion()) != null; ) {
+            RowChange change =
+                    commitsOnly ? new CommitMarker(stored.key, stored.start(), stored.commit()) : stored.load(values);
+            if (change != null) {
+                chunk.add(change, stored.key);
+            } else if (ledger.since(pinned.holes()).isWholeFrom(stored.key, stored.commit())) {
+                reader.noteLost(stored);
+            }
         }
-        return version;
+    }
+
+    private void addMarkers(RocksIterator notes, Chunk chunk) throws RocksDBException {
+        for (; !commitsOnly && chunk.room > 0 && Database.hasEntry(notes); notes.next()) {
+            nextNote = notes.key();
+            Note note = Note.decode(nextNote);
+            if (Long.compareUnsigned(Keys.position(note.key()), span.positions().last()) > 0) {
+                return;
+            } else if (note.kind() != Note.Kind.DELETION && span.contains(note.key())) {
+                chunk.add(
+                        note.kind() == Note.Kind.ROLLBACK
+                                ? new RollbackMarker(note.key(), note.time())
+                                : new CommitMarker(note.key(), note.time(), Note.commitIn(notes.value())),
+                        note.key());
+            }
+        }
+    }
+
+    @Override
+    public synchronized void endAt(ByteString key) {
+        span = span.endingAt(key);
     }
 
     @Override
@@ -154,17 +210,22 @@ public final class RangeExport implements Rows.Export {
             view = View.until(Database.after(range.last()), snapshot);
             keys = database.rocks.newIterator(view.options.setFillCache(false));
             notes = database.rocks.newIterator(database.notes, notesOptions.setSnapshot(snapshot));
-            keys.seek(Database.startOf(range));
-            notes.seek(Database.startOf(range));
+            keys.seek(keysLeft.from().toByteArray());
+            notes.seek(nextNote);
         }
 
         @Nullable
         Stored nextVersion() throws RocksDBException {
-            if (window.isEmpty()) {
+            // A window is empty if its versions were in a block that has been blanked since.
+            while (window.isEmpty()) {
                 if (!laterWindows.isEmpty()) {
-                    walkBackFrom(Objects.requireNonNull(reader.at(key, laterWindows.popLong(), snapshot)), false);
+                    walkBackFrom(reader.at(key, laterWindows.popLong(), snapshot), false);
                 } else if (Database.hasEntry(keys)) {
                     key = UnsafeByteOperations.unsafeWrap(keys.key());
+                    if (!span.contains(key)) {
+                        return null;
+                    }
+                    keysLeft = keysLeft.startingAt(key);
                     walkBackFrom(new Stored(key, keys.value()), true);
                     keys.next();
                 } else {
@@ -175,7 +236,7 @@ public final class RangeExport implements Rows.Export {
         }
 
         /** Fills the window. On the way to the oldest version, it keeps of each full window only where it began. */
-        private void walkBackFrom(Stored newest, boolean toOldest) throws RocksDBException {
+        private void walkBackFrom(@Nullable Stored newest, boolean toOldest) throws RocksDBException {
             for (Stored version = newest; version != null; ) {
                 // A version whose value was moved is there twice, and the later copy counts.
                 if (window.isEmpty() || window.getFirst().commit() != version.commit()) {

@@ -1,11 +1,15 @@
 package io.lhstore.storage.rows;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Encoding;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Clear;
+import io.lhstore.core.io.RowChange.Hole;
+import io.lhstore.core.io.RowChange.Mend;
 import io.lhstore.core.io.RowChange.RollbackMarker;
 import io.lhstore.core.io.RowChange.SaveCheckpoint;
 import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.memory.LookAhead;
 import io.lhstore.storage.memory.SizeSample;
@@ -14,6 +18,7 @@ import io.lhstore.storage.record.Note;
 import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.State;
+import io.lhstore.storage.salvage.HoleLedger;
 import io.lhstore.storage.values.ValueFile;
 import io.lhstore.storage.values.ValueLog;
 import java.nio.ByteBuffer;
@@ -23,6 +28,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -34,7 +40,7 @@ import org.rocksdb.Snapshot;
 /** Puts the node's changes and the collector's in one order, gives each its stamp, and stages them. */
 public final class RowWriter {
     /** RocksDB as of a stamp, once the changes up to it have been drained. */
-    record Pinned(long stamp, CompletableFuture<Snapshot> snapshot) {}
+    record Pinned(long stamp, HoleLedger.Moment holes, CompletableFuture<Snapshot> snapshot) {}
 
     /** Seconds of writes, even on a small node: commits arrive that far out of order just when it is overloaded. */
     private static final int COMMIT_BOUNDS = 1 << 18;
@@ -48,6 +54,7 @@ public final class RowWriter {
     private final Clears clears;
     private final SizeSample sample;
     private final DeadRanges dead;
+    private final HoleLedger ledger;
 
     private final ByteBuffer value = ByteBuffer.allocate(Stored.MAX_BYTES);
 
@@ -60,6 +67,9 @@ public final class RowWriter {
     private final long sequenceAtStart;
     private long sequence;
     private long stamp;
+
+    /** Of a rollback marker. Unlike a commit, it may be above the stamp. */
+    private long newestStart;
 
     /** A clear hides older versions at once, whatever the floor. */
     private long lastClearStamp;
@@ -85,8 +95,10 @@ public final class RowWriter {
             VersionReader reader,
             Clears clears,
             SizeSample sample,
-            DeadRanges dead)
+            DeadRanges dead,
+            HoleLedger ledger)
             throws RocksDBException {
+        this.ledger = ledger;
         this.dead = dead;
 
         this.database = database;
@@ -105,6 +117,7 @@ public final class RowWriter {
         ByteBuffer progress = State.PROGRESS.read(database);
         sequence = progress.hasRemaining() ? progress.getLong() : 0;
         stamp = progress.hasRemaining() ? progress.getLong() : 0;
+        newestStart = progress.hasRemaining() ? progress.getLong() : 0;
         sequenceAtStart = sequence == 0 ? -1 : sequence;
         Arrays.fill(commitBounds, stamp);
         lastDeletionStamp = stamp;
@@ -149,14 +162,61 @@ public final class RowWriter {
             if (i % LookAhead.CHANGES == 0) {
                 ahead.prepare(changes.subList(i, Math.min(changes.size(), i + LookAhead.CHANGES)));
             }
-            switch (changes.get(i)) {
-                case Version version -> write(ahead.nextKey(), version, stored[i]);
-                case RollbackMarker marker -> stage(new Note(marker.key(), marker.start(), Note.Kind.ROLLBACK));
-                case RowChange.CommitMarker marker -> stage(marker);
-                case Clear clear -> clear(clear.range());
-                case SaveCheckpoint save -> saveCheckpoint(save.checkpoint());
+            if (changes.get(i) instanceof Version version) {
+                write(ahead.nextKey(), version, stored[i]);
+            } else {
+                write(changes.get(i));
             }
         }
+    }
+
+    private void write(RowChange change) throws RocksDBException {
+        switch (change) {
+            case Version version -> write(new FlatKey(version.key()), version, false);
+            case RollbackMarker marker -> {
+                newestStart = Math.max(newestStart, marker.start());
+                stage(new Note(marker.key(), marker.start(), Note.Kind.ROLLBACK));
+            }
+            case RowChange.CommitMarker marker -> stage(marker);
+            case Clear clear -> clear(clear.range());
+            case Hole hole -> ledger.add(hole);
+            case Mend mend -> mend(mend.span(), mend.rows());
+            case SaveCheckpoint save -> saveCheckpoint(save.checkpoint());
+        }
+    }
+
+    /** Each key gets a tombstone, and then its versions under new stamps. Until the end, all of the span is a hole. */
+    private void mend(Span span, List<RowChange> rows) throws RocksDBException {
+        List<Version> versions = rows.stream()
+                .filter(Version.class::isInstance)
+                .map(Version.class::cast)
+                .toList();
+        ledger.add(new Hole(span, versions.stream().mapToLong(Version::commit).reduce(stamp, Math::max)));
+        Set<ByteString> keys = database.salvaging(() -> StoredVersions.keysIn(database, span));
+        versions.forEach(version -> keys.add(version.key()));
+        for (ByteString key : keys) {
+            FlatKey flat = new FlatKey(key);
+            makeRoom();
+            reader.mended(span, nextStamp(0));
+            staging.active().add(flat, stamp, value.clear().flip());
+            reader.written(flat, value);
+            sample.record(flat, 0);
+            if (watched != null) {
+                watched.add(flat);
+            }
+        }
+        lastClearStamp = stamp;
+        stage(State.MENDED, reader.saveMended());
+        List<Hole> left = new ArrayList<>();
+        for (RowChange row : rows) {
+            if (row instanceof Hole hole) {
+                left.add(hole);
+            } else {
+                write(row);
+            }
+        }
+        oldestStaged = Long.MIN_VALUE;
+        ledger.replace(span, left);
     }
 
     /** A restart replays versions that were flushed already. Each needs a lookup, and here those run side by side. */
@@ -209,6 +269,7 @@ public final class RowWriter {
         lastClearStamp = clear.stamp();
         clears.add(clear);
         reader.cleared(range);
+        ledger.replace(Span.of(range), List.of());
         stagedClears.add(clear);
         if (sample.clear(range)) {
             dead.add(range, clear.stamp());
@@ -359,16 +420,21 @@ public final class RowWriter {
     }
 
     private void rotate() {
-        if (!changed) {
+        if (!changed && ledger.isSaved()) {
             return;
         }
         long through = stamp;
         stage(
                 State.PROGRESS,
-                ByteBuffer.allocate(2 * Long.BYTES)
+                ByteBuffer.allocate(3 * Long.BYTES)
                         .putLong(sequence)
                         .putLong(through)
+                        .putLong(newestStart)
                         .array());
+        ledger.noteNewestInTables(Math.max(through, newestStart));
+        if (!ledger.isSaved()) {
+            stage(State.HOLES, ledger.save());
+        }
         stage(State.CLEARS, clears.save());
         ValueLog.Saved saved = values.save();
         stage(State.VALUES, saved.files());
@@ -453,6 +519,6 @@ public final class RowWriter {
 
     public synchronized Pinned pin() {
         rotate();
-        return new Pinned(stamp, staging.afterDrain(database.rocks::getSnapshot));
+        return new Pinned(stamp, ledger.now(), staging.afterDrain(database.rocks::getSnapshot));
     }
 }

@@ -2,11 +2,15 @@ package io.lhstore.storage.rows;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.lhstore.core.io.Span;
+import io.lhstore.protocol.Keys;
 import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.View;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -42,6 +46,19 @@ final class StoredVersions implements AutoCloseable {
     StoredVersions(Database database, long stamp, long lastPosition) {
         view = View.until(Database.after(lastPosition), stamp, null);
         entries = database.rocks.newIterator(view.options.setIterStartTs(oldest).setFillCache(false));
+    }
+
+    /** Also those that end in a tombstone, which only a cache may still have of a block that was blanked. */
+    static Set<ByteString> keysIn(Database database, Span span) throws RocksDBException {
+        Set<ByteString> keys = new TreeSet<>(Keys.ORDER);
+        try (StoredVersions stored =
+                new StoredVersions(database, View.NEWEST, span.positions().last())) {
+            stored.seek(span.from());
+            for (ByteString key; (key = stored.key()) != null && span.contains(key); stored.next(key)) {
+                keys.add(key);
+            }
+        }
+        return keys;
     }
 
     void seek(ByteString key) throws RocksDBException {

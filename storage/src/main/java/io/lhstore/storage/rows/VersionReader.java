@@ -1,9 +1,12 @@
 package io.lhstore.storage.rows;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.io.HoleException;
+import io.lhstore.core.io.RowChange.Hole;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.io.Rows.Answer;
+import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.memory.KeyFilter;
 import io.lhstore.storage.memory.NewestCache;
@@ -11,11 +14,15 @@ import io.lhstore.storage.record.FlatKey;
 import io.lhstore.storage.record.Note;
 import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
+import io.lhstore.storage.rocks.State;
 import io.lhstore.storage.rocks.View;
+import io.lhstore.storage.salvage.HoleLedger;
 import io.lhstore.storage.values.ValueLog;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +46,7 @@ public final class VersionReader implements AutoCloseable {
     private final ValueLog values;
     private final NewestCache cache;
     private final KeyFilter filter;
+    private final HoleLedger ledger;
     private final View newest = new View(View.NEWEST, null);
 
     /** RocksDB refuses reads below its floor after a start, but below a raised one only from its next flush on. */
@@ -52,8 +60,22 @@ public final class VersionReader implements AutoCloseable {
     /** The hashes of the keys of {@link LongBurials}. They stay, since a lookup or an export may have begun during one. */
     private final Set<Integer> mergedKeys = ConcurrentHashMap.newKeySet();
 
+    /** Up to that stamp, keys in that span may have versions that a mend has replaced. */
+    private volatile @Nullable Hole mended;
+
     public VersionReader(
-            Database database, Staging staging, Clears clears, ValueLog values, NewestCache cache, KeyFilter filter) {
+            Database database,
+            Staging staging,
+            Clears clears,
+            ValueLog values,
+            NewestCache cache,
+            KeyFilter filter,
+            HoleLedger ledger)
+            throws RocksDBException {
+        this.ledger = ledger;
+        mended = HoleLedger.decode(State.MENDED.read(database)).stream()
+                .findAny()
+                .orElse(null);
         this.filter = filter;
         this.cache = cache;
         this.database = database;
@@ -120,6 +142,19 @@ public final class VersionReader implements AutoCloseable {
         return floor;
     }
 
+    /**
+     * To be called for each tombstone of a mend, before a version follows it. A search that jumped below it would take
+     * the replaced versions for the key's history.
+     */
+    void mended(Span span, long stamp) {
+        Hole earlier = mended;
+        mended = new Hole(earlier == null || earlier.through() < floor ? span : span.joined(earlier.span()), stamp);
+    }
+
+    byte[] saveMended() {
+        return HoleLedger.encode(mended == null ? List.of() : List.of(mended));
+    }
+
     void cleared(Range range) {
         cache.clear(range);
     }
@@ -174,7 +209,8 @@ public final class VersionReader implements AutoCloseable {
             // The value was moved, or the floor rose, after the lookup. Another leads elsewhere or nowhere.
             Stored again = around(newest(found.key), time).before();
             if (again != null && again.stamp() == found.stamp()) {
-                throw lostValue();
+                noteLost(found);
+                throw new HoleException(found.key);
             }
             found = again;
         }
@@ -190,9 +226,14 @@ public final class VersionReader implements AutoCloseable {
         return version != null;
     }
 
-    /** A bug, and no damage: a lost file is found at the start. */
-    public static IllegalStateException lostValue() {
-        return new IllegalStateException("The rows point to a value that was freed or erased");
+    /** For a version whose value is not there. A table's hole may bring back one whose value is long gone. */
+    void noteLost(Stored version) {
+        if (!ledger.since(ledger.now()).isWholeFrom(version.key, version.commit())) {
+            return;
+        } else if (!values.hasMetDamage()) {
+            throw new IllegalStateException("The rows point to a value that was freed or erased");
+        }
+        ledger.add(new Hole(Span.of(version.key), version.commit()));
     }
 
     public Around around(@Nullable Stored newest, long time) throws RocksDBException {
@@ -213,13 +254,18 @@ public final class VersionReader implements AutoCloseable {
         Stored after = newest;
         // No version that committed at the time or later has a stamp up to this one.
         long low = Math.max(0, time - 1);
+        Hole replaced = mended;
+        long lowestJump = replaced != null && replaced.span().contains(newest.key) ? replaced.through() : 0;
         while (true) {
             Stored previous = at(newest.key, after.stamp() - 1);
             if (previous == null || previous.commit() < time) {
                 return new Around(previous, after);
             }
             after = previous;
-            long middle = low + (after.stamp() - low) / 2;
+            if (after.stamp() <= lowestJump) {
+                continue;
+            }
+            long middle = Math.max(lowestJump, low + (after.stamp() - low) / 2);
             Stored probe = at(newest.key, middle);
             if (probe == null || probe.commit() < time) {
                 low = middle;
@@ -246,7 +292,9 @@ public final class VersionReader implements AutoCloseable {
         long cleared = clears.stampAt(key.position);
         byte[] value = staging.find(key, stamp);
         if (value == null) {
-            value = key.isNote ? database.rocks.get(database.notes, key.bytes) : get(key.bytes, stamp, null);
+            value = database.salvaging(() -> Optional.ofNullable(
+                            key.isNote ? database.rocks.get(database.notes, key.bytes) : get(key.bytes, stamp, null)))
+                    .orElse(null);
         }
         // Versions and notes both start with their stamp.
         return value == null || value.length == 0 || ByteBuffer.wrap(value).getLong() < cleared ? null : value;

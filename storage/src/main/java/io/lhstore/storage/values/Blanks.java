@@ -27,8 +27,12 @@ public final class Blanks {
     }
 
     public void add(ValueFile.Entry record) {
-        places.add((int) record.address());
-        places.add(record.bytes());
+        add((int) record.address(), record.bytes());
+    }
+
+    void add(int offset, int length) {
+        places.add(offset);
+        places.add(length);
     }
 
     public boolean isEmpty() {

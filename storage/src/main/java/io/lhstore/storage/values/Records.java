@@ -1,11 +1,13 @@
 package io.lhstore.storage.values;
 
+import io.lhstore.protocol.Limits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Reads a value file from its start, and checks every record. */
+/** Reads a value file from its start, and checks every record. It has the file salvaged if one fails. */
 public final class Records {
     private static final int READ_BYTES = 256 << 10;
 
@@ -31,9 +33,25 @@ public final class Records {
 
     /** The next few that end by {@code end}, less the erased ones. Their bytes last until the next call. */
     public List<ValueFile.Entry> next(int end) throws IOException {
-        ByteBuffer bytes = file.read(offset, window.clear().limit(Math.min(READ_BYTES, end - offset)));
-        if (bytes.limit() < ValueFile.HEADER_BYTES || ValueFile.lengthAt(bytes, 0) > end - offset) {
-            throw values.damaged(file, offset);
+        List<ValueFile.Entry> records = nextIfSound(end);
+        if (records == null) {
+            values.salvage(file);
+            records = nextIfSound(end);
+        }
+        if (records == null) {
+            throw new IOException(values.path(file.id) + " does not keep what is written at byte " + offset);
+        }
+        return records;
+    }
+
+    /** Null if the very next record is damaged. */
+    @Nullable
+    List<ValueFile.Entry> nextIfSound(int end) throws IOException {
+        ByteBuffer bytes =
+                file.read(offset, window.clear().limit(Math.clamp(end - offset, ValueFile.HEADER_BYTES, READ_BYTES)));
+        if (bytes.limit() < ValueFile.HEADER_BYTES
+                || ValueFile.lengthAt(bytes, 0) > Math.min(file.length - offset, 2 * Limits.VALUE_BYTES)) {
+            return null;
         }
         if (ValueFile.lengthAt(bytes, 0) > bytes.limit()) {
             bytes = file.read(offset, ByteBuffer.allocate((int) ValueFile.lengthAt(bytes, 0)));
@@ -44,7 +62,7 @@ public final class Records {
             int length = (int) Math.min(ValueFile.lengthAt(bytes, at), bytes.limit() - at);
             ValueFile.Entry record = ValueFile.decode(file.address(offset), bytes.slice(at, length));
             if (record == null) {
-                throw values.damaged(file, offset);
+                return at == 0 ? null : records;
             }
             if (!record.isErased()) {
                 records.add(record);

@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.ByteString;
-import io.lhstore.core.io.DamagedException;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.os.CachedPages;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +51,12 @@ public final class ValueLog implements AutoCloseable {
     private final CachedPages cachedPages = new CachedPages();
     private final FreedFiles freed = new FreedFiles();
     private final ValueSyncs syncs;
+
+    /** Those in which a read or the start has met damage, and that have not been salvaged since. */
+    private final Set<ValueFile> suspects = ConcurrentHashMap.newKeySet();
+
+    private volatile boolean hasMetDamage;
+    private Consumer<ValueFile> salvager = _ -> {};
 
     /** Held while records are half erased. */
     private final Object erasing = new Object();
@@ -96,17 +102,48 @@ public final class ValueLog implements AutoCloseable {
     }
 
     private void open(int id, Range range, int length, long retiredAt, long floor) throws IOException {
-        if (Disk.exists(path(id)) && Files.size(path(id)) >= length) {
-            ValueFile file = new ValueFile(id, range, path(id), FileChannel.open(path(id), READ, WRITE));
+        boolean isWhole = Disk.exists(path(id)) && Files.size(path(id)) >= length;
+        if (isWhole || retiredAt == 0 || retiredAt >= floor) {
+            ValueFile file = new ValueFile(id, range, path(id), FileChannel.open(path(id), CREATE, READ, WRITE));
             file.length = length;
             file.retiredAt = retiredAt;
             file.sealed = retiredAt != 0;
             files.put(id, file);
             // What a crash left beyond the length would never be erased.
             file.channel.truncate(length);
-        } else if (retiredAt == 0 || retiredAt >= floor) {
-            throw new DamagedException(path(id) + " is missing or cut short", null);
+            if (!isWhole) {
+                file.sealed = true;
+                suspect(file);
+            }
         }
+    }
+
+    private void suspect(ValueFile file) {
+        hasMetDamage = true;
+        suspects.add(file);
+    }
+
+    /** If not, a value that is missing has been freed or erased. */
+    public boolean hasMetDamage() {
+        return hasMetDamage;
+    }
+
+    /** It must leave every record of the file sound. */
+    public void salvageWith(Consumer<ValueFile> salvager) {
+        this.salvager = salvager;
+    }
+
+    /** For the thread that cleans and erases. */
+    public void salvageSuspects() {
+        List.copyOf(suspects).forEach(this::salvage);
+    }
+
+    void salvage(ValueFile file) {
+        hasMetDamage = true;
+        if (has(file)) {
+            salvager.accept(file);
+        }
+        suspects.remove(file);
     }
 
     /** From now on, values go to the files of these shards. */
@@ -166,7 +203,7 @@ public final class ValueLog implements AutoCloseable {
         return file;
     }
 
-    /** Null if the file has been freed, or the value erased. */
+    /** Null if the file has been freed, or the value is erased or damaged. */
     public @Nullable ByteString read(long address, ByteString key, int valueBytes) {
         int length = ValueFile.HEADER_BYTES + key.size() + valueBytes;
         ByteString value = valueIn(readBytes(address, length), address, key);
@@ -175,7 +212,7 @@ public final class ValueLog implements AutoCloseable {
         }
         ValueFile file = fileOf(address);
         if (file != null) {
-            throw damaged(file, (int) address);
+            suspect(file);
         }
         return null;
     }
@@ -357,16 +394,12 @@ public final class ValueLog implements AutoCloseable {
         return files.get(ValueFile.idOf(address));
     }
 
-    private Path path(int id) {
+    public Path path(int id) {
         return path(folder, id);
     }
 
     static Path path(Path folder, int id) {
         return folder.resolve(id + ".values");
-    }
-
-    public DamagedException damaged(ValueFile file, int offset) {
-        return new DamagedException(path(file.id) + " is damaged at byte " + offset, null);
     }
 
     public UncheckedIOException failure(IOException e) {

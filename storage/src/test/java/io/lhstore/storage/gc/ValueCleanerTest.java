@@ -18,6 +18,7 @@ import io.lhstore.storage.rows.DeadRanges;
 import io.lhstore.storage.rows.RowWriter;
 import io.lhstore.storage.rows.Staging;
 import io.lhstore.storage.rows.VersionReader;
+import io.lhstore.storage.salvage.HoleLedger;
 import io.lhstore.storage.values.ValueFile;
 import io.lhstore.storage.values.ValueLog;
 import java.nio.ByteBuffer;
@@ -46,9 +47,11 @@ class ValueCleanerTest {
                         database, values, new CheckpointFiles(path.resolve("checkpoints"), database, disk));
                 NewestCache cache = new NewestCache(0)) {
             Clears clears = new Clears(NOTHING_SAVED);
-            VersionReader reader = new VersionReader(database, staging, clears, values, cache, new KeyFilter(database));
+            HoleLedger ledger = new HoleLedger(ByteBuffer.allocate(0), ByteBuffer.allocate(0));
+            VersionReader reader =
+                    new VersionReader(database, staging, clears, values, cache, new KeyFilter(database), ledger);
             RowWriter writer = new RowWriter(
-                    database, staging, values, reader, clears, new SizeSample(NOTHING_SAVED), new DeadRanges());
+                    database, staging, values, reader, clears, new SizeSample(NOTHING_SAVED), new DeadRanges(), ledger);
             // With a sample of its own, the cleaner acts as one that read the live size just before the write.
             SizeSample stale = new SizeSample(NOTHING_SAVED);
             ValueCleaner cleaner =

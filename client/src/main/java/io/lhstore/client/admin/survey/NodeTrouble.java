@@ -8,6 +8,8 @@ public final class NodeTrouble {
     private static final String DISK_FULL = "disk full";
     private static final String DISK_STUCK = "disk stuck";
     private static final String ERASURE_LATE = "erasure late";
+    private static final String MENDING = "mending";
+    private static final String KEYS_LOST = "keys lost";
     private static final String FLAPPING = "flapping";
     private static final String SLOW_CPU = "slow (cpu)";
     private static final String SLOW_DISK = "slow (disk)";
@@ -24,6 +26,9 @@ public final class NodeTrouble {
         if (info.getCondition().getDiskStuck()) {
             return DISK_STUCK;
         }
+        if (info.getCondition().getHoles() > 0) {
+            return info.getCondition().getLostKeysCount() > 0 ? KEYS_LOST : MENDING;
+        }
         return switch (member.getImpairment()) {
             case FLAPPING -> FLAPPING;
             case SLOW_CPU -> SLOW_CPU;
@@ -35,8 +40,15 @@ public final class NodeTrouble {
         };
     }
 
-    public static String advice(String name) {
+    public static String advice(String name, NodeInfo info) {
         return switch (name) {
+            case MENDING ->
+                "has damaged rows, which it mends from the other replicas. If that lasts, start the nodes that are down: one of them may have the last sound copy. Check its disk.";
+            case KEYS_LOST ->
+                "has damaged rows of which no replica has a sound copy: "
+                        + String.join("; ", info.getCondition().getLostKeysList())
+                        + ". Write or delete a key that is named, and restore a backup for the others.";
+
             case DISK_FULL ->
                 "has a full disk. Its buckets go on without it, and move to other nodes if that lasts. Free some space"
                         + " or add a node.";

@@ -2,6 +2,7 @@ package io.lhstore.core.replica.chunks;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.Span;
 import io.lhstore.protocol.wire.RowChunk;
 import io.lhstore.protocol.wire.SnapshotPartOrBuilder;
 import java.util.List;
@@ -19,6 +20,21 @@ public final class RowChunks {
         RowChunk.Builder chunk = RowChunk.newBuilder();
         changes.forEach(change -> chunk.addRows(row(change)));
         return chunk.build();
+    }
+
+    /** Whether it is a version or a marker of a key in the span. */
+    public static boolean isIn(Span span, RowChange change) {
+        return span.contains(keyOf(change));
+    }
+
+    /** Empty unless it is a version or a marker. */
+    public static ByteString keyOf(RowChange change) {
+        return switch (change) {
+            case RowChange.Version version -> version.key();
+            case RowChange.RollbackMarker marker -> marker.key();
+            case RowChange.CommitMarker marker -> marker.key();
+            case RowChange.Clear _, RowChange.Hole _, RowChange.Mend _, RowChange.SaveCheckpoint _ -> ByteString.EMPTY;
+        };
     }
 
     public static List<RowChange> changes(RowChunk chunk) {
@@ -45,13 +61,17 @@ public final class RowChunks {
                         .setStart(marker.start())
                         .setCommit(marker.commit())
                         .setMarker(true);
-            case RowChange.Clear _, RowChange.SaveCheckpoint _ ->
+            case RowChange.Hole hole ->
+                row.setKey(hole.span().from()).setHoleTo(hole.span().to()).setCommit(hole.through());
+            case RowChange.Clear _, RowChange.Mend _, RowChange.SaveCheckpoint _ ->
                 throw new IllegalArgumentException("not part of an export: " + change);
         };
     }
 
     private static RowChange change(RowChunk.Row row) {
-        if (row.getMarker()) {
+        if (!row.getHoleTo().isEmpty()) {
+            return new RowChange.Hole(new Span(row.getKey(), row.getHoleTo()), row.getCommit());
+        } else if (row.getMarker()) {
             return new RowChange.CommitMarker(row.getKey(), row.getStart(), row.getCommit());
         }
         return row.getCommit() == 0

@@ -1,12 +1,15 @@
 package io.lhstore.core.replica.chunks;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Rows;
+import io.lhstore.core.io.Span;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.SharedSpill;
 import io.lhstore.protocol.Range;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +30,16 @@ public final class RowFeed {
     private boolean busy = true;
 
     private boolean fetching;
+
+    /** The rows have a hole that another replica may be able to mend, so this copy is worth less than the next. */
+    private boolean isSpoiled;
+
     private boolean closed;
 
     public RowFeed(Context context, Range range, int chunkBytes, Runnable opened) {
         this.context = context;
         this.chunkBytes = chunkBytes;
-        context.rows.export(range, open -> {
+        context.rows.export(Span.of(range), open -> {
             export = open;
             if (resume()) {
                 opened.run();
@@ -44,9 +51,11 @@ public final class RowFeed {
         return !fetching && !(busy && parked.isEmpty());
     }
 
-    /** Only while it is ready. Gives an empty chunk at the end, and null if the disk has lost one. */
+    /** Only while it is ready. Gives an empty chunk at the end, and null if the disk has lost one, or some rows. */
     public void next(Consumer<@Nullable ByteString> done) {
-        if (!parked.isEmpty()) {
+        if (isSpoiled) {
+            done.accept(null);
+        } else if (!parked.isEmpty()) {
             fetching = true;
             parked.removeFirst().take(chunk -> {
                 fetching = false;
@@ -61,12 +70,12 @@ public final class RowFeed {
 
     /** Parks what is left, as far as the disk has room. */
     public void readAhead() {
-        if (!busy && export != null) {
+        if (!busy && export != null && !isSpoiled) {
             takeUnparked(this::park);
         }
     }
 
-    private void takeUnparked(Consumer<ByteString> done) {
+    private void takeUnparked(Consumer<@Nullable ByteString> done) {
         Rows.Export open = export;
         ByteString held = inMemory;
         inMemory = null;
@@ -75,15 +84,27 @@ public final class RowFeed {
             return;
         }
         busy = true;
-        context.rows.inBulk(_ -> RowChunks.encode(open.next(chunkBytes)), (ByteString chunk) -> {
+        context.rows.inBulk(_ -> Chunk.of(open.next(chunkBytes)), (Chunk chunk) -> {
+            isSpoiled = !chunk.holes.stream().allMatch(context.rows.mending()::isLost);
             if (resume()) {
-                done.accept(chunk);
+                done.accept(isSpoiled ? null : chunk.encoded);
             }
         });
     }
 
-    private void park(ByteString chunk) {
-        if (chunk.isEmpty()) {
+    private record Chunk(ByteString encoded, List<Span> holes) {
+        static Chunk of(List<RowChange> rows) {
+            return new Chunk(
+                    RowChunks.encode(rows),
+                    rows.stream()
+                            .filter(RowChange.Hole.class::isInstance)
+                            .map(hole -> ((RowChange.Hole) hole).span())
+                            .toList());
+        }
+    }
+
+    private void park(@Nullable ByteString chunk) {
+        if (chunk == null || chunk.isEmpty()) {
             closeExport();
             return;
         }

@@ -166,18 +166,22 @@ public final class Cells {
             }
             cell.pins.add(pin);
         }
-        tenure.read(read, _ -> 0, result -> {
-            // The pin of a call that was answered meanwhile has kept nothing.
-            if (!call.isAnswered()) {
-                done.accept(result);
-            }
+        Runnable unpin = () -> {
             for (Cell cell : pinned) {
                 if (cell.pins != null) {
                     cell.pins.remove(pin);
                 }
                 tidy(cell);
             }
-        });
+        };
+        Consumer<T> found = result -> {
+            // The pin of a call that was answered meanwhile has kept nothing.
+            if (!call.isAnswered()) {
+                done.accept(result);
+            }
+            unpin.run();
+        };
+        tenure.read(call, read, _ -> 0, found, unpin);
     }
 
     public Batch lock(Cell cell, Command.Builder command) {

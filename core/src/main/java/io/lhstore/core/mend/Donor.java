@@ -1,0 +1,89 @@
+package io.lhstore.core.mend;
+
+import io.lhstore.core.io.Rows;
+import io.lhstore.core.io.Span;
+import io.lhstore.core.replica.Replica;
+import io.lhstore.core.replica.Replicas;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.MendAnswer;
+import io.lhstore.protocol.wire.MendRequest;
+import io.lhstore.protocol.wire.PeerMessage;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Answers other nodes' {@link Fetch}es from this node's replicas, whether they lead or not. */
+final class Donor {
+    private record Waiting(MendRequest request, long until) {}
+
+    private final Context context;
+    private final Replicas replicas;
+
+    /** Each node's last request, until the replica has applied enough and that node's earlier one has been read. */
+    private final Map<Integer, Waiting> waiting = new TreeMap<>();
+
+    private final Set<Integer> readingFor = new HashSet<>();
+
+    Donor(Context context, Replicas replicas) {
+        this.context = context;
+        this.replicas = replicas;
+    }
+
+    void receive(int from, MendRequest request) {
+        waiting.put(from, new Waiting(request, context.now() + context.settings.get(Setting.ELECTION_MILLIS)));
+        tick();
+    }
+
+    void tick() {
+        if (!waiting.isEmpty()) {
+            waiting.entrySet().removeIf(entry -> serve(entry.getKey(), entry.getValue()));
+        }
+    }
+
+    /** Returns false if the request has to wait. */
+    private boolean serve(int node, Waiting asked) {
+        MendRequest request = asked.request;
+        Replica replica = replicas.find(request.getBucket());
+        Range range = replica == null || replica.machine() == null ? null : replica.range();
+        if (replica != null
+                && range != null
+                && Span.of(range).contains(request.getFrom())
+                && replica.raft().applied() >= request.getApplied()
+                && readingFor.add(node)) {
+            long applied = replica.raft().applied();
+            Span span = new Span(request.getFrom(), request.getTo()).within(Span.of(range));
+            context.rows.export(span, export -> read(node, request, applied, span, export));
+            return true;
+        } else if (context.now() < asked.until) {
+            return false;
+        }
+        send(node, request, MendAnswer.newBuilder().setVerdict(MendAnswer.Verdict.UNABLE));
+        return true;
+    }
+
+    private void read(int node, MendRequest request, long applied, Span span, Rows.Export export) {
+        int bytes = context.settings.getInt(Setting.BATCH_BYTES);
+        context.rows.inBulk(
+                _ -> {
+                    try (export) {
+                        return new Donation(span, bytes).read(export, request.getThrough());
+                    }
+                },
+                (MendAnswer.Builder answer) -> {
+                    readingFor.remove(node);
+                    answer.setApplied(applied).setSafePoint(context.safePoint());
+                    send(node, request, answer.setDeletionsFrom(context.deletionsFrom()));
+                });
+    }
+
+    private void send(int node, MendRequest request, MendAnswer.Builder answer) {
+        context.outbox.send(
+                node,
+                PeerMessage.newBuilder()
+                        .setMendAnswer(answer.setId(request.getId()))
+                        .build());
+    }
+}

@@ -1,0 +1,31 @@
+package io.lhstore.core.mend;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
+import io.lhstore.core.io.Span;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Notices;
+
+/** Names damaged keys for people. */
+final class KeyText {
+    private static final int LONGEST_BYTES = 200;
+
+    private KeyText() {}
+
+    static String of(Span span) {
+        ByteString key = span.from();
+        if (span.isOneKey() && !Notices.isInternal(key) && Keys.isValid(key)) {
+            return "row " + quoted(Keys.row(key)) + ", column " + quoted(Keys.column(key));
+        }
+        return "the keys at the positions from %016x to %016x"
+                .formatted(span.positions().first(), span.positions().last());
+    }
+
+    private static String quoted(byte[] name) {
+        ByteString shown = ByteString.copyFrom(name, 0, Math.min(name.length, LONGEST_BYTES));
+        String text = shown.isValidUtf8() && shown.toStringUtf8().chars().noneMatch(Character::isISOControl)
+                ? shown.toStringUtf8()
+                : TextFormat.escapeBytes(shown);
+        return "\"" + text + (name.length > LONGEST_BYTES ? "...\"" : "\"");
+    }
+}

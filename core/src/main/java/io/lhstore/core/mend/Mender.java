@@ -1,0 +1,265 @@
+package io.lhstore.core.mend;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.Holes;
+import io.lhstore.core.io.Mending;
+import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.RowChange.Hole;
+import io.lhstore.core.io.Span;
+import io.lhstore.core.replica.Replica;
+import io.lhstore.core.replica.Replicas;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.Condition;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.MendAnswer;
+import io.lhstore.protocol.wire.MendRequest;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which hole is mended next, one page at a time for the whole node, and remembers what could not be. The rows own
+ * the holes, so nothing here outlasts a restart or knows of splits and moves.
+ */
+public final class Mender implements Mending {
+    private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
+
+    /** From this feature level on, a snapshot may have holes. */
+    private static final int LEVEL = 5;
+
+    private static final int MOST_HASTENED = 64;
+    private static final int LOSSES_SHOWN = 5;
+
+    /** What is lost is asked for again after so many election periods. */
+    private static final int PERIODS_IF_LOST = 8;
+
+    private record Follower(int bucket, int node) {}
+
+    private final Context context;
+    private final Replicas replicas;
+    private final Donor donor;
+    private final long periodMillis;
+    private final SequencedSet<ByteString> hastened = new LinkedHashSet<>();
+
+    /** When each last asked for a snapshot that had to wait. */
+    private final Map<Follower, Long> outOfReach = new HashMap<>();
+
+    private Holes holes = Holes.NONE;
+
+    /** What no replica gave, with the time of the next try in place of a timestamp. */
+    private Holes resting = Holes.NONE;
+
+    private Holes lost = Holes.NONE;
+    private @Nullable Fetch fetch;
+    private boolean isWriting;
+    private long nextAt;
+
+    public Mender(Context context, Replicas replicas) {
+        this.context = context;
+        this.replicas = replicas;
+        donor = new Donor(context, replicas);
+        periodMillis = context.settings.get(Setting.ELECTION_MILLIS);
+    }
+
+    public void tick() {
+        donor.tick();
+        proceed();
+    }
+
+    public void receive(int from, MendRequest request) {
+        donor.receive(from, request);
+    }
+
+    public void receive(int from, MendAnswer answer) {
+        if (fetch != null) {
+            fetch.receive(from, answer);
+            proceed();
+        }
+    }
+
+    public void describe(Condition.Builder condition) {
+        condition.setHoles(context.rows.holes().list().size());
+        lost.list().stream().limit(LOSSES_SHOWN).forEach(hole -> condition.addLostKeys(KeyText.of(hole.span())));
+    }
+
+    @Override
+    public void hasten(ByteString key) {
+        if (hastened.size() < MOST_HASTENED && key.size() >= Keys.POSITION_BYTES) {
+            hastened.add(key);
+        }
+    }
+
+    @Override
+    public @Nullable String loss(ByteString key) {
+        Hole hole = lost.at(key);
+        return hole == null ? null : KeyText.of(Keys.isValid(key) ? Span.of(key) : hole.span());
+    }
+
+    @Override
+    public boolean isLost(Span span) {
+        return context.layout.featureLevel() >= LEVEL && firstBeyond(lost.within(span), span) == null;
+    }
+
+    @Override
+    public boolean putsOffSnapshot(int bucket, Span span, int node) {
+        List<Hole> within = context.rows.holes().within(span);
+        if (!within.isEmpty()) {
+            outOfReach.put(new Follower(bucket, node), context.now());
+        }
+        return !within.stream().allMatch(hole -> isLost(hole.span()));
+    }
+
+    private void proceed() {
+        refresh();
+        Fetch.Outcome outcome = fetch == null ? null : fetch.advance();
+        if (outcome != null) {
+            fetch = null;
+            conclude(outcome);
+        }
+        if (fetch == null
+                && !isWriting
+                && !holes.isEmpty()
+                && context.now() >= nextAt
+                && !context.reserve.isAtFloor()) {
+            beginNext();
+        }
+    }
+
+    @SuppressWarnings(
+            "ReferenceEquality") // This runs at every tick, and the rows give the same object until they change.
+    private void refresh() {
+        Holes current = context.rows.holes();
+        if (current != holes) {
+            if (holes.isEmpty() != current.isEmpty()) {
+                LOG.warn(
+                        current.isEmpty()
+                                ? "no rows are damaged any more"
+                                : "some rows are damaged: mending them from the other replicas");
+            }
+            holes = current;
+            resting = stillDamaged(resting);
+            lost = stillDamaged(lost);
+        }
+        if (!outOfReach.isEmpty()) {
+            outOfReach.values().removeIf(askedAt -> context.now() - askedAt > periodMillis);
+        }
+    }
+
+    private Holes stillDamaged(Holes noted) {
+        return new Holes(holes.list().stream()
+                .flatMap(hole -> noted.within(hole.span()).stream())
+                .toList());
+    }
+
+    private void beginNext() {
+        while (!hastened.isEmpty()) {
+            ByteString key = hastened.removeFirst();
+            Hole hole = holes.at(key);
+            if (hole != null && begin(hole.span().startingAt(key), hole.through())) {
+                return;
+            }
+        }
+        for (Hole hole : holes.list()) {
+            if (begin(hole.span(), hole.through())) {
+                return;
+            }
+        }
+    }
+
+    /** Returns false if all of the span is resting. */
+    private boolean begin(Span damaged, long through) {
+        List<Hole> notDue = resting.within(damaged).stream()
+                .filter(rest -> rest.through() > context.now())
+                .toList();
+        Span span = firstBeyond(notDue, damaged);
+        if (span == null) {
+            return false;
+        }
+        Replica holder = replicas.holding(Keys.position(span.from()));
+        Range range = holder == null ? null : holder.range();
+        if (holder != null && range != null) {
+            fetch = new Fetch(context, holder, new Hole(span.within(Span.of(range)), through));
+            proceed();
+        } else {
+            clearUnclaimed(span);
+        }
+        return true;
+    }
+
+    /** The first part of the span that is in none of the holes, which are in order and within it. */
+    private static @Nullable Span firstBeyond(List<Hole> holes, Span span) {
+        for (Hole hole : holes) {
+            Span before = span.endingAt(hole.span().from());
+            if (!before.isEmpty()) {
+                return before;
+            }
+            span = span.startingAt(hole.span().to());
+        }
+        return span.isEmpty() ? null : span;
+    }
+
+    /** A table that lost a removal may show rows where this node has no bucket. A snapshot's holes wait for its end. */
+    private void clearUnclaimed(Span span) {
+        Range unclaimed = span.positions();
+        for (Replica replica : replicas.all()) {
+            Range claim = replica.range();
+            if (claim != null && claim.contains(unclaimed.first())) {
+                rest(span.within(Span.of(claim)), periodMillis);
+                return;
+            } else if (claim != null && unclaimed.contains(claim.first())) {
+                unclaimed = new Range(unclaimed.first(), claim.first() - 1);
+            }
+        }
+        context.rows.change(new RowChange.Clear(unclaimed));
+        awaitWrite();
+    }
+
+    private void conclude(Fetch.Outcome outcome) {
+        switch (outcome) {
+            case Fetch.Mended(long bytes) -> {
+                context.count(Counter.MENDS);
+                context.counters.add(Counter.MENDED_BYTES, bytes);
+                nextAt = context.now() + 1000 * bytes / context.settings.get(Setting.SNAPSHOT_BYTES_PER_SECOND);
+                awaitWrite();
+            }
+            case Fetch.Failed(int bucket, Span span, List<Integer> unheard) -> {
+                boolean isLost = unheard.stream().allMatch(node -> cannotHelp(bucket, node));
+                if (isLost && lost.at(span.from()) == null) {
+                    LOG.error("no replica has a sound copy of {}", KeyText.of(span));
+                }
+                lost = isLost ? lost.with(new Hole(span, 0)) : lost.without(span);
+                rest(span, isLost && unheard.isEmpty() ? PERIODS_IF_LOST * periodMillis : periodMillis);
+            }
+            case Fetch.Overtaken _ -> {}
+        }
+    }
+
+    /** A voter that is only down or slow may have the last sound copy, so it is waited for. */
+    private boolean cannotHelp(int bucket, int node) {
+        Member member = context.layout.member(node);
+        return outOfReach.containsKey(new Follower(bucket, node))
+                || (member != null && member.getState() == Member.State.REMOVED);
+    }
+
+    private void rest(Span span, long millis) {
+        resting = resting.with(new Hole(span, context.now() + millis));
+    }
+
+    private void awaitWrite() {
+        isWriting = true;
+        context.rows.afterWritten(() -> {
+            isWriting = false;
+            proceed();
+        });
+        context.rows.writeSoon();
+    }
+}

@@ -1,0 +1,154 @@
+package io.lhstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.UnavailableException;
+import io.lhstore.core.io.Span;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.PeerMessage;
+import io.lhstore.simulator.load.Recorded;
+import io.lhstore.simulator.world.Host;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Rows that rot. {@code DamagedRowsTest} has the real files. */
+class MendFaultsTest extends Script {
+    private static final Span EVERYTHING = Span.of(Range.ALL);
+
+    private static void rot(Host host, String key) {
+        rot(host, Span.of(Recorded.encode(key)));
+    }
+
+    private static void rot(Host host, Span span) {
+        host.disk().rows().rot(span, 1);
+        host.disk().rows().scrub();
+        assertThat(host.disk().rows().holes().within(span)).isNotEmpty();
+    }
+
+    private void startWith(int nodes, String... keys) {
+        start(nodes, 1);
+        for (String key : keys) {
+            put(key, "kept");
+        }
+        awaitRest();
+        seconds(1);
+    }
+
+    private List<Host> holders() {
+        return cluster.layout.replicas(0).stream().map(cluster::host).toList();
+    }
+
+    private static boolean isSound(Host host) {
+        return !host.disk().rows().isDamagedIn(EVERYTHING);
+    }
+
+    @Test
+    void replicasThatAreDamagedInDifferentKeysHealBesideADeadNode() {
+        startWith(5, "a/", "b/");
+        Host leader = leader(0);
+        List<Host> followers = followers(0);
+        followers.getLast().crash();
+        rot(leader, "a/");
+        rot(followers.getFirst(), "b/");
+
+        assertThat(get("a/")).isEqualTo("kept");
+        assertThat(get("b/")).isEqualTo("kept");
+        assertThat(leader(0)).isEqualTo(leader);
+        eventually("both are mended", () -> isSound(leader) && isSound(followers.getFirst()));
+        assertThat(counter("mends")).isEqualTo(2);
+        followers.getLast().start();
+    }
+
+    @Test
+    void aKeyWithNoSoundCopyIsNamedAndMovesAndCanBeWrittenAgain() {
+        retentionMillis = 5000;
+        startWith(5, "a/", "b/");
+        List<Host> first = holders();
+        first.forEach(host -> rot(host, "a/"));
+        assertIsLost();
+        assertThat(get("b/")).isEqualTo("kept");
+
+        Host leaving = leader(0);
+        drain(leaving);
+        eventually("the bucket has moved", () -> !holders().contains(leaving));
+        assertThat(holders()).noneMatch(MendFaultsTest::isSound);
+        holders().forEach(Host::crash);
+        holders().forEach(Host::start);
+        assertIsLost();
+
+        put("a/", "again");
+        assertThat(get("a/")).isEqualTo("again");
+    }
+
+    private void assertIsLost() {
+        assertThatThrownBy(() -> get("a/"))
+                .isInstanceOf(RefusedException.class)
+                .hasMessageContaining("no replica has a sound copy of row \"a\", column \"\"");
+        assertThat(leader(0).inspect().getCondition().getLostKeysList()).containsExactly("row \"a\", column \"\"");
+    }
+
+    /** A snapshot with the hole would let the two go on, until the third needs a snapshot too. */
+    @Test
+    void theLastSoundCopyIsWaitedFor() {
+        settings = settings.with(Setting.TAIL_BYTES, 1024).with(Setting.TAIL_DISK_BYTES, 1);
+        controlNodes = 3;
+        startWith(3, "a/");
+        Host leader = leader(0);
+        Host behind = followers(0).getFirst();
+        Host sound = followers(0).getLast();
+        behind.crash();
+        writeAWhile();
+        leader.disk().rows().rot(Span.of(Recorded.encode("a/")), 1);
+        Runnable reconnect = isolate(sound.port());
+        behind.start();
+        seconds(10);
+        assertThatThrownBy(() -> await(read(client(impatient(10_000)), "a/"))).isInstanceOf(UnavailableException.class);
+        assertThat(behind.disk().rows().holes().list()).isEmpty();
+
+        reconnect.run();
+        assertThat(get("a/")).isEqualTo("kept");
+    }
+
+    private void writeAWhile() {
+        for (int i = 0; i < 40; i++) {
+            put("b/", "x".repeat(200) + i);
+        }
+        seconds(5);
+    }
+
+    @Test
+    void whatCommitsDuringAMendIsKept() {
+        startWith(3, "a/", "b/");
+        Host damaged = followers(0).getFirst();
+        Hold<PeerMessage> answer = hold(PeerMessage.class, PeerMessage::hasMendAnswer);
+        rot(damaged, EVERYTHING);
+        until("the rows are on their way", answer::hasCaught);
+        long applied = replica(damaged, 0).orElseThrow().getApplied();
+        put("a/", "later");
+        eventually("it has applied", () -> replica(damaged, 0).orElseThrow().getApplied() >= applied + 2);
+        answer.release();
+        awaitRest();
+        assertThat(damaged.disk()
+                        .rows()
+                        .read(Recorded.encode("a/"), Long.MAX_VALUE)
+                        .value()
+                        .toStringUtf8())
+                .contains("later");
+    }
+
+    @Test
+    void aHoleIsMendedInBothHalvesOfASplit() {
+        startWith(3, "a/", "b/", "c/", "d/");
+        Hold<PeerMessage> requests = hold(PeerMessage.class, PeerMessage::hasMendRequest);
+        Host damaged = followers(0).getFirst();
+        rot(damaged, EVERYTHING);
+        growTo(4);
+        assertThat(isSound(damaged)).isFalse();
+        requests.release();
+        awaitRest();
+        assertThat(isSound(damaged)).isTrue();
+    }
+}

@@ -1,0 +1,109 @@
+package io.lhstore.storage.rocks;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SymbolLookup;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.rocksdb.DBOptions;
+
+/**
+ * The compactions that have met a damaged table. After one, RocksDB would refuse all writes until it is opened again.
+ * A listener may take the error back, so that the compaction is only tried again later, but not one of the Java interface.
+ */
+final class DamagedCompactions {
+    /** RocksDB's {@code BackgroundErrorReason}. */
+    private static final int COMPACTION = 1;
+
+    /** A listener has a state, a destructor, and ten functions, of which the eighth gets errors. */
+    private static final int LISTENER_PARTS = 12;
+
+    private static final int ON_ERROR_AT = 9;
+
+    /** Among the functions of a {@code JavaVM}. */
+    private static final int DETACH_AT = 5;
+
+    private static final FunctionDescriptor ON_ERROR = FunctionDescriptor.ofVoid(ADDRESS, JAVA_INT, ADDRESS);
+
+    private final MethodHandle getError =
+            NativeLibrary.function("rocksdb_status_ptr_get_error", FunctionDescriptor.ofVoid(ADDRESS, ADDRESS));
+    private final MethodHandle reset =
+            NativeLibrary.function("rocksdb_reset_status", FunctionDescriptor.ofVoid(ADDRESS));
+    private final Set<String> reports = ConcurrentHashMap.newKeySet();
+
+    /** The listener works for as long as the arena is open. */
+    void listenTo(DBOptions options, Arena arena) {
+        try {
+            MethodHandle onError = MethodHandles.lookup().bind(this, "onError", ON_ERROR.toMethodType());
+            addListener(options, MemorySegment.NULL, Linker.nativeLinker().upcallStub(onError, ON_ERROR, arena));
+            // That call leaves RocksDB's thread attached to the JVM. At an exit, RocksDB waits for its threads to end,
+            // and
+            // this one would wait for a JVM that has stopped. So a second listener is JNI's own DetachCurrentThread.
+            MemorySegment jvm = jvm(arena).reinterpret(ADDRESS.byteSize());
+            MemorySegment functions = jvm.get(ADDRESS, 0).reinterpret((DETACH_AT + 1) * ADDRESS.byteSize());
+            addListener(options, jvm, functions.getAtIndex(ADDRESS, DETACH_AT));
+        } catch (Throwable e) {
+            throw new IllegalStateException("Cannot call RocksDB", e);
+        }
+    }
+
+    private static MemorySegment jvm(Arena arena) throws Throwable {
+        MemorySegment jvm = arena.allocate(ADDRESS);
+        Linker.nativeLinker()
+                .downcallHandle(
+                        SymbolLookup.libraryLookup(System.mapLibraryName("jvm"), arena)
+                                .findOrThrow("JNI_GetCreatedJavaVMs"),
+                        FunctionDescriptor.ofVoid(ADDRESS, JAVA_INT, ADDRESS))
+                .invokeExact(jvm, 1, MemorySegment.NULL);
+        return jvm.get(ADDRESS, 0);
+    }
+
+    /** The state is the function's first argument. */
+    private static void addListener(DBOptions options, MemorySegment state, MemorySegment onError) throws Throwable {
+        // No function may be left out. This one ignores its arguments, and does nothing.
+        MemorySegment nothing = Linker.nativeLinker().defaultLookup().findOrThrow("getpid");
+        List<MemorySegment> parts = new ArrayList<>(Collections.nCopies(LISTENER_PARTS, nothing));
+        parts.set(0, state);
+        parts.set(ON_ERROR_AT, onError);
+        FunctionDescriptor create = FunctionDescriptor.of(
+                ADDRESS, Collections.nCopies(LISTENER_PARTS, ADDRESS).toArray(MemoryLayout[]::new));
+        MemorySegment listener = (MemorySegment)
+                NativeLibrary.function("rocksdb_eventlistener_create", create).invokeWithArguments(parts);
+        // The C interface's options begin with those that the Java object holds.
+        NativeLibrary.function("rocksdb_options_add_eventlistener", FunctionDescriptor.ofVoid(ADDRESS, ADDRESS))
+                .invokeExact(MemorySegment.ofAddress(options.getNativeHandle()), listener);
+    }
+
+    @SuppressWarnings({"UnusedMethod", "UnusedVariable"}) // RocksDB calls it.
+    private void onError(MemorySegment state, int reason, MemorySegment status) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment error = arena.allocate(ADDRESS);
+            getError.invokeExact(status, error);
+            String report = NativeLibrary.take(error.get(ADDRESS, 0));
+            if (reason == COMPACTION && report != null && Damage.namesDamagedTable(report)) {
+                reports.add(report);
+                reset.invokeExact(status);
+            }
+        } catch (Throwable _) {
+            // Anything thrown here would end the process. The error stands, and fails the next write.
+        }
+    }
+
+    /** RocksDB's messages since the last call. */
+    List<String> take() {
+        List<String> taken = List.copyOf(reports);
+        taken.forEach(reports::remove);
+        return taken;
+    }
+}

@@ -1,0 +1,89 @@
+package io.lhstore.storage.rows;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.RowChange.Hole;
+import io.lhstore.core.io.Span;
+import io.lhstore.protocol.Keys;
+import io.lhstore.storage.record.Stored;
+import io.lhstore.storage.rocks.Database;
+import io.lhstore.storage.rocks.View;
+import io.lhstore.storage.rows.StoredVersions.Entry;
+import io.lhstore.storage.salvage.HoleLedger;
+import io.lhstore.storage.values.DamagedStretches;
+import io.lhstore.storage.values.ValueFile;
+import io.lhstore.storage.values.ValueLog;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a damaged value file sound again. The versions whose values it has lost become holes, and once those are durable,
+ * the damaged bytes become erased records. It runs only on the thread that cleans and erases.
+ */
+public final class ValueSalvage {
+    private static final Logger LOG = LoggerFactory.getLogger(ValueSalvage.class);
+
+    /** More keys are one hole, with all the keys between them, which is mended by pages. */
+    private static final int MOST_HOLES = 256;
+
+    private final Database database;
+    private final ValueLog values;
+    private final VersionReader reader;
+    private final RowWriter writer;
+    private final HoleLedger ledger;
+
+    public ValueSalvage(Database database, ValueLog values, VersionReader reader, RowWriter writer, HoleLedger ledger) {
+        this.database = database;
+        this.values = values;
+        this.reader = reader;
+        this.writer = writer;
+        this.ledger = ledger;
+    }
+
+    public void salvage(ValueFile file) {
+        try {
+            DamagedStretches damaged = new DamagedStretches(values, file);
+            if (!damaged.isEmpty()) {
+                LOG.warn("{} is damaged in {}", values.path(file.id), damaged);
+                writer.drain();
+                database.salvaging(() -> holesIn(file, damaged)).forEach(ledger::add);
+                writer.flush();
+                values.erase(damaged.blanks());
+            }
+        } catch (IOException e) {
+            throw values.failure(e);
+        } catch (RocksDBException e) {
+            throw database.failure(e);
+        }
+    }
+
+    private List<Hole> holesIn(ValueFile file, DamagedStretches damaged) throws RocksDBException {
+        List<Hole> holes = new ArrayList<>();
+        try (StoredVersions stored = new StoredVersions(database, View.NEWEST, file.range.last())) {
+            stored.seek(Keys.startOf(file.range.first()));
+            for (ByteString key; (key = stored.key()) != null; ) {
+                for (Entry entry; (entry = stored.next(key)) != null; ) {
+                    Stored version = entry.version();
+                    if (version != null && version.isLarge() && damaged.contain(version.address()) && isRead(version)) {
+                        holes.add(new Hole(Span.of(key), version.commit()));
+                    }
+                }
+            }
+        }
+        if (holes.size() <= MOST_HOLES) {
+            return holes;
+        }
+        long through = holes.stream().mapToLong(Hole::through).max().orElseThrow();
+        return List.of(new Hole(holes.getFirst().span().joined(holes.getLast().span()), through));
+    }
+
+    /** Not if its value has been moved, or its key has been cleared or mended. */
+    private boolean isRead(Stored version) throws RocksDBException {
+        Stored found =
+                reader.around(reader.peek(version.key), version.commit() + 1).before();
+        return found != null && found.pointsTo(version.address());
+    }
+}

@@ -1,0 +1,110 @@
+package io.lhstore.storage.salvage;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.lhstore.storage.os.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A block of a table whose checksum fails. RocksDB has no way to pass over one, and so could never compact its table again.
+ * So it is written over with an empty one of the same length. This depends on the table format, which is fixed.
+ */
+@SuppressWarnings("ByteBufferBackingArray") // It allocates each buffer itself.
+record BadBlock(Path table, long offset, int size) {
+    private static final Pattern REPORT =
+            Pattern.compile("block checksum mismatch.* in (.+\\.sst) offset (\\d+) size (\\d+)");
+
+    /** The kind of compression (1), and the checksum (4). */
+    private static final int TRAILER_BYTES = 5;
+
+    /** How far before the table's end its footer has the number that is mixed into each checksum. */
+    private static final int CONTEXT_FROM_END = 44;
+
+    private static final int COMPRESSION_FACTOR = 0x6b9083d9;
+
+    private static final int MOST_HASHED_BYTES = (1 << 16) - 1;
+    private static final int HASHED = 1 << 31;
+    private static final byte FREE_SLOT = (byte) 0xff;
+
+    /** Null unless RocksDB's message names one. */
+    static @Nullable BadBlock in(@Nullable String message) {
+        Matcher report = REPORT.matcher(String.valueOf(message));
+        return report.find()
+                ? new BadBlock(
+                        Path.of(report.group(1)), Long.parseLong(report.group(2)), Integer.parseInt(report.group(3)))
+                : null;
+    }
+
+    /**
+     * For a block of data or of the index. Returns false if it reads well this time, or if no empty block has its length.
+     * In that case the whole table is deleted, so that the next start does without it.
+     */
+    boolean blank() throws IOException {
+        ByteBuffer empty = zeros();
+        int footerAt = size - Integer.BYTES;
+        if (size % Integer.BYTES == 0) {
+            // Nothing but places to start reading from, and their number.
+            empty.putInt(footerAt, footerAt / Integer.BYTES);
+        } else if (size <= MOST_HASHED_BYTES) {
+            // One such place, and a hash index with no entry, whose slots have one byte each.
+            int slotsEnd = footerAt - Short.BYTES;
+            Arrays.fill(empty.array(), Integer.BYTES, slotsEnd, FREE_SLOT);
+            empty.putShort(slotsEnd, (short) (slotsEnd - Integer.BYTES)).putInt(footerAt, HASHED | 1);
+        } else {
+            if (isBad()) {
+                Files.delete(table);
+            }
+            return false;
+        }
+        return replaceBy(empty);
+    }
+
+    /** For a part of the filter, where zeros exclude no key. Returns false if it reads well this time. */
+    boolean blankFilter() throws IOException {
+        return replaceBy(zeros());
+    }
+
+    private ByteBuffer zeros() {
+        return ByteBuffer.allocate(size + TRAILER_BYTES).order(LITTLE_ENDIAN);
+    }
+
+    private boolean isBad() throws IOException {
+        try (FileChannel file = FileChannel.open(table)) {
+            ByteBuffer block = read(file, offset, size + TRAILER_BYTES);
+            return block.getInt(size + 1) != checksum(block, file);
+        }
+    }
+
+    private boolean replaceBy(ByteBuffer block) throws IOException {
+        if (!isBad()) {
+            return false;
+        }
+        try (FileChannel file = FileChannel.open(table, READ, WRITE)) {
+            Disk.write(file, offset, block.putInt(size + 1, checksum(block, file)));
+            file.force(false);
+        }
+        return true;
+    }
+
+    private static ByteBuffer read(FileChannel file, long at, int bytes) throws IOException {
+        return Disk.read(file, at, ByteBuffer.allocate(bytes).order(LITTLE_ENDIAN));
+    }
+
+    private int checksum(ByteBuffer block, FileChannel file) throws IOException {
+        int context = read(file, file.size() - CONTEXT_FROM_END, Integer.BYTES).getInt();
+        int hash = (int) Hashing.xxh3_64().hashBytesToLong(block.array(), 0, size);
+        int place = context == 0 ? 0 : context ^ ((int) offset + (int) (offset >>> Integer.SIZE));
+        return (hash ^ Byte.toUnsignedInt(block.get(size)) * COMPRESSION_FACTOR) + place;
+    }
+}

@@ -1,0 +1,156 @@
+package io.lhstore.storage.salvage;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.Holes;
+import io.lhstore.core.io.RowChange.Hole;
+import io.lhstore.core.io.Span;
+import io.lhstore.storage.rocks.Database;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/** The one record of the rows' holes. Any thread may add one, and the writer removes them and saves them with its writes. */
+public final class HoleLedger {
+    /** The holes at one moment. A read takes it first, and checks its result against {@link #since}. */
+    public static final class Moment {
+        private final Holes holes;
+
+        /** The hole that the next moment has added, if any. */
+        private @Nullable Hole added;
+
+        private volatile @Nullable Moment next;
+
+        private Moment(Holes holes) {
+            this.holes = holes;
+        }
+    }
+
+    /** Held from when a table loses keys until they are in a hole. */
+    private final ReentrantLock losing = new ReentrantLock();
+
+    private volatile Moment now;
+    private volatile boolean isSaved = true;
+    private volatile long newestInTables;
+
+    /** @param progress as {@code State.PROGRESS} has it: the numbers after the first bound all timestamps in the tables */
+    public HoleLedger(ByteBuffer saved, ByteBuffer progress) {
+        for (int at = Long.BYTES; at < progress.limit(); at += Long.BYTES) {
+            newestInTables = Math.max(newestInTables, progress.getLong(at));
+        }
+        now = new Moment(new Holes(decode(saved)));
+    }
+
+    public Holes holes() {
+        return now.holes;
+    }
+
+    public Moment now() {
+        return now;
+    }
+
+    /** All that there were at any time from then until now. */
+    @SuppressWarnings("LockNotBeforeTry") // It only waits for the holder.
+    public Holes since(Moment then) {
+        if (losing.isLocked()) {
+            losing.lock();
+            losing.unlock();
+        }
+        Holes holes = then.holes;
+        for (Moment moment = then, next; (next = moment.next) != null; moment = next) {
+            holes = moment.added == null ? holes : holes.with(moment.added);
+        }
+        return holes;
+    }
+
+    /** Whether the key has been in no hole since then. It never waits, and says no if it would have to. */
+    public boolean isSoundSince(Moment then, ByteString key) {
+        return !losing.isLocked() && then.next == null && then.holes.at(key) == null;
+    }
+
+    public synchronized void add(Hole hole) {
+        now.added = hole;
+        advance(now.holes.with(hole));
+    }
+
+    /** For keys that a table has lost. */
+    public void add(Span span) {
+        add(new Hole(span, newestInTables));
+    }
+
+    /** In one step. A read that began before it still goes by the holes that it replaces. */
+    public synchronized void replace(Span span, List<Hole> left) {
+        if (!now.holes.within(span).isEmpty()) {
+            Holes holes = now.holes.without(span);
+            for (Hole hole : left) {
+                holes = holes.with(hole);
+            }
+            advance(holes);
+        }
+    }
+
+    /** Unless it has changed. */
+    public synchronized void forget(Hole hole) {
+        if (hole.equals(now.holes.at(hole.span().from()))) {
+            replace(hole.span(), List.of());
+        }
+    }
+
+    /** Runs a step that takes keys out of a table and adds their hole. No read ends in between. */
+    void lose(Database.Action step) throws RocksDBException {
+        losing.lock();
+        try {
+            step.run();
+        } finally {
+            losing.unlock();
+        }
+    }
+
+    private void advance(Holes holes) {
+        Moment next = new Moment(holes);
+        now.next = next;
+        now = next;
+        isSaved = false;
+    }
+
+    /** To be called before anything goes to the tables that committed or started after the last such timestamp. */
+    public void noteNewestInTables(long timestamp) {
+        newestInTables = timestamp;
+    }
+
+    public boolean isSaved() {
+        return isSaved;
+    }
+
+    public synchronized byte[] save() {
+        isSaved = true;
+        return encode(now.holes.list());
+    }
+
+    public static byte[] encode(List<Hole> holes) {
+        ByteBuffer out = ByteBuffer.allocate(holes.stream()
+                .mapToInt(hole -> 2 * Integer.BYTES
+                        + hole.span().from().size()
+                        + hole.span().to().size()
+                        + Long.BYTES)
+                .sum());
+        for (Hole hole : holes) {
+            for (ByteString key : List.of(hole.span().from(), hole.span().to())) {
+                key.copyTo(out.putInt(key.size()));
+            }
+            out.putLong(hole.through());
+        }
+        return out.array();
+    }
+
+    public static List<Hole> decode(ByteBuffer in) {
+        List<Hole> holes = new ArrayList<>();
+        while (in.hasRemaining()) {
+            Span span = new Span(ByteString.copyFrom(in, in.getInt()), ByteString.copyFrom(in, in.getInt()));
+            holes.add(new Hole(span, in.getLong()));
+        }
+        return List.copyOf(holes);
+    }
+}

@@ -1,0 +1,375 @@
+package io.lhstore.storage;
+
+import static io.lhstore.core.io.RowsContract.drain;
+import static io.lhstore.core.io.RowsContract.key;
+import static io.lhstore.core.io.RowsContract.version;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.HoleException;
+import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.RowChange.Hole;
+import io.lhstore.core.io.RowChange.Mend;
+import io.lhstore.core.io.RowChange.RollbackMarker;
+import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.io.Rows;
+import io.lhstore.core.io.Span;
+import io.lhstore.core.replica.chunks.RowChunks;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Range;
+import io.lhstore.storage.os.FaultyDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damage to real tables and value files costs only some keys, gives no wrong answer, and can be mended. */
+@Timeout(300)
+class DamagedRowsTest {
+    private static final int KEYS = 600;
+    private static final long NOW = Long.MAX_VALUE;
+
+    @AutoClose
+    private final TestFolder folder = new TestFolder();
+
+    private final Random random = new Random(1);
+    private final List<RowChange> written = new ArrayList<>();
+    private final Map<ByteString, Version> newest = new TreeMap<>(Keys.ORDER);
+
+    @TempDir
+    Path path;
+
+    private Rows rows;
+    private long sequence;
+
+    @BeforeEach
+    void restart() {
+        rows = folder.reopen(path).rows();
+    }
+
+    private String noise(int bytes) {
+        byte[] noise = new byte[bytes / 2];
+        random.nextBytes(noise);
+        return HexFormat.of().formatHex(noise);
+    }
+
+    private static ByteString keyOf(int number) {
+        return key("row" + number, "");
+    }
+
+    private void write(List<? extends RowChange> changes) {
+        rows.write(++sequence, List.copyOf(changes));
+        written.addAll(changes);
+        changes.forEach(change -> {
+            if (change instanceof Version version) {
+                newest.put(version.key(), version);
+            }
+        });
+    }
+
+    /** Returns the table of the versions, or of the markers if it has only those. */
+    private Path writeTable(IntFunction<RowChange> change) throws IOException {
+        List<Path> before = files(".sst");
+        write(IntStream.range(0, KEYS).mapToObj(change).toList());
+        rows.flush();
+        String property = written.getLast() instanceof Version ? "u64ts" : "notes";
+        for (Path table : files(".sst")) {
+            if (!before.contains(table) && Files.readString(table, ISO_8859_1).contains(property)) {
+                return table;
+            }
+        }
+        throw new AssertionError("no table was written");
+    }
+
+    /** Returns the upper one, which writes over the lower's keys or deletes them. */
+    private Path writeTwoTables() throws IOException {
+        writeTable(i -> version(keyOf(i), 10, "old"));
+        return writeTable(i -> version(keyOf(i), 20, i % 3 == 0 ? null : noise(300)));
+    }
+
+    private List<Path> files(String suffix) throws IOException {
+        try (Stream<Path> tree = Files.walk(path.resolve("current"))) {
+            return tree.filter(file -> file.toString().endsWith(suffix) && Files.isRegularFile(file))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    /** Every read is right or refused. */
+    private List<ByteString> refusedKeys() {
+        List<ByteString> refused = new ArrayList<>();
+        newest.forEach((key, version) -> {
+            try {
+                assertThat(rows.read(key, NOW)).isEqualTo(version);
+            } catch (HoleException hole) {
+                assertThat(hole.key()).isEqualTo(key);
+                assertThat(rows.readAtOnce(key, NOW)).isNull();
+                refused.add(key);
+            }
+        });
+        return refused;
+    }
+
+    private void mend() {
+        for (Hole hole : rows.holes().list()) {
+            List<RowChange> sound = written.stream()
+                    .filter(row -> RowChunks.isIn(hole.span(), row))
+                    .toList();
+            rows.write(++sequence, List.of(new Mend(hole.span(), sound)));
+        }
+    }
+
+    private void assertWhole() {
+        assertThat(refusedKeys()).isEmpty();
+        assertThat(drain(rows.export(Range.ALL))).hasSameSizeAs(written).containsAll(written);
+    }
+
+    private void collectUntil(long safePoint, BooleanSupplier done) throws InterruptedException {
+        while (!done.getAsBoolean()) {
+            rows.collect(safePoint);
+            Thread.sleep(10);
+        }
+    }
+
+    @Test
+    void aBadBlockCostsOnlyItsKeysAndShowsNoOlderVersionAfterARestart() throws IOException {
+        Path table = writeTwoTables();
+        restart();
+        FaultyDisk.flipBit(table, Files.size(table) / 2, 0);
+        List<ByteString> refused = refusedKeys();
+        assertThat(refused).hasSizeBetween(1, KEYS / 5);
+        assertThatThrownBy(() -> rows.scan(ByteString.EMPTY, ByteString.EMPTY, -1, NOW, KEYS, 1 << 20))
+                .isInstanceOf(HoleException.class);
+        assertThatThrownBy(() -> rows.conflicts(refused.get(1), 15)).isInstanceOf(HoleException.class);
+
+        restart();
+        assertThat(refusedKeys()).containsAll(refused).hasSizeLessThan(refused.size() + 2);
+        mend();
+        assertWhole();
+        rows.collect(5);
+        rows.flush();
+        restart();
+        assertWhole();
+    }
+
+    /** Also in the index, the filter, the properties and the footer, which are at the end. */
+    @ParameterizedTest(name = "while it runs: {0}")
+    @ValueSource(booleans = {false, true})
+    void noBitOfATableCostsMoreThanAMend(boolean running) throws IOException {
+        Path table = writeTwoTables();
+        folder.close();
+        Map<Path, byte[]> intact = new HashMap<>();
+        for (Path file : files("")) {
+            intact.put(file, Files.readAllBytes(file));
+        }
+        long size = Files.size(table);
+        int step = Integer.getInteger("step", 211);
+        // A flip in the format's version passes for a newer format.
+        for (long fromEnd = 1; fromEnd < 3000; fromEnd += fromEnd == 8 ? 5 : fromEnd < 8 ? 7 : step) {
+            if (running) {
+                restart();
+            }
+            FaultyDisk.flipBit(table, size - fromEnd, 1);
+            if (!running) {
+                restart();
+            }
+            refusedKeys();
+            drain(rows.export(Range.ALL));
+            mend();
+            assertWhole();
+            folder.close();
+            for (Path file : files("")) {
+                Files.delete(file);
+            }
+            for (Map.Entry<Path, byte[]> file : intact.entrySet()) {
+                Files.write(file.getKey(), file.getValue());
+            }
+        }
+    }
+
+    /** An empty block is made in different ways, by its length. */
+    @Test
+    void everyBlockOfATableMayBeBad() throws IOException {
+        Path table = writeTwoTables();
+        restart();
+        for (long at = 0; at < Files.size(table) - 5000; at += 5000) {
+            FaultyDisk.flipBit(table, at, 0);
+        }
+        assertThat(refusedKeys()).hasSizeGreaterThan(KEYS / 2);
+        mend();
+        assertWhole();
+    }
+
+    @Test
+    void aLongBlockThatCannotBeBlankedCostsARestart() throws IOException {
+        IntFunction<RowChange> longKey = i -> version(key(noise(6000) + "x".repeat(i), ""), 10, "v");
+        writeTable(longKey);
+        Path table = writeTable(longKey);
+        restart();
+        for (long at = 0; at < Files.size(table) / 2; at += 50_000) {
+            FaultyDisk.flipBit(table, at, 0);
+        }
+        assertThatThrownBy(this::refusedKeys).hasMessageContaining("start the node again");
+        restart();
+        assertThat(rows.holes().list()).isNotEmpty();
+        mend();
+        assertWhole();
+    }
+
+    @Test
+    void deletedKeysStayDeletedWhenTheirTableIsGone() throws IOException {
+        Path table = writeTwoTables();
+        folder.close();
+        Files.delete(table);
+        restart();
+        assertThat(refusedKeys()).hasSize(KEYS);
+
+        // The other replicas have long forgotten the deleted keys.
+        written.removeIf(row -> newest.get(RowChunks.keyOf(row)).value() == null);
+        newest.replaceAll((_, version) -> version.value() == null ? null : version);
+        mend();
+        assertWhole();
+    }
+
+    @Test
+    void aLostMarkerIsNotTakenForNoOutcome() throws IOException {
+        Path table = writeTable(i -> new RollbackMarker(keyOf(i), 1_000_000));
+        restart();
+        FaultyDisk.flipBit(table, 100, 0);
+        ByteString first =
+                written.stream().map(RowChunks::keyOf).min(Keys.ORDER).orElseThrow();
+        assertThatThrownBy(() -> rows.outcome(first, 1_000_000)).isInstanceOf(HoleException.class);
+        assertThatThrownBy(() -> rows.conflicts(first, 1_000_000)).isInstanceOf(HoleException.class);
+        mend();
+        assertThat(rows.outcome(first, 1_000_000)).isEqualTo(Rows.ROLLED_BACK);
+    }
+
+    @Test
+    void compactionsAndWritesGoOnPastABadBlockThatNobodyReads() throws Exception {
+        Path table = writeTwoTables();
+        FaultyDisk.flipBit(table, Files.size(table) / 2, 0);
+        for (int round = 3; Files.exists(table); round++) {
+            write(List.of(version(keyOf(round % KEYS), 10L * round, "later")));
+            rows.flush();
+            Thread.sleep(round < 10 ? 0 : 200);
+        }
+        assertThat(rows.holes().list()).hasSize(1);
+        assertThat(refusedKeys()).isNotEmpty();
+        mend();
+        assertWhole();
+    }
+
+    @Test
+    void anExportGoesOnPastDamageAndEndsWithItsHoles() throws IOException {
+        Path table = writeTwoTables();
+        Version large = version(newest.keySet().iterator().next(), 30, noise(3000));
+        write(List.of(large));
+        rows.flush();
+        restart();
+        FaultyDisk.flipBit(table, Files.size(table) / 2, 0);
+        flipBitIn(large);
+        List<RowChange> exported = drain(rows.export(Range.ALL));
+        assertThat(exported.stream().dropWhile(row -> !(row instanceof Hole)))
+                .hasSize(2)
+                .isEqualTo(rows.holes().list());
+        assertThat(exported)
+                .containsAll(written.stream()
+                        .filter(row -> rows.holes().at(RowChunks.keyOf(row)) == null)
+                        .toList());
+    }
+
+    private void flipBitIn(Version version) throws IOException {
+        flipBitAfter(version, 100);
+    }
+
+    private void flipBitAfter(Version version, int offset) throws IOException {
+        Path file = files(".values").getFirst();
+        int at = Files.readString(file, ISO_8859_1).indexOf(version.value().toString(ISO_8859_1));
+        FaultyDisk.flipBit(file, at + offset, 3);
+    }
+
+    @Test
+    void aBadValueCostsOneVersionAndTheKeyCanBeWrittenAgain() throws Exception {
+        writeTable(i -> version(keyOf(i), 10, noise(2000)));
+        flipBitIn(newest.get(keyOf(7)));
+        assertThat(refusedKeys()).containsExactly(keyOf(7));
+        rows.collect(5);
+        restart();
+        assertThat(rows.holes().list()).containsExactly(new Hole(Span.of(keyOf(7)), 10));
+
+        assertThat(rows.conflicts(keyOf(7), 11)).isFalse();
+        write(List.of(version(keyOf(7), 20, "again")));
+        assertThat(refusedKeys()).isEmpty();
+        assertThatThrownBy(() -> rows.read(keyOf(7), 15)).isInstanceOf(HoleException.class);
+        collectUntil(1 << 20, () -> rows.holes().isEmpty());
+    }
+
+    /** In the value, and in the record's lengths. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, -15, -17, -21})
+    void theCleanerMovesTheValuesAroundABadOne(int offset) throws Exception {
+        writeTable(i -> version(keyOf(i), 10, noise(8000)));
+        Path file = files(".values").getFirst();
+        flipBitAfter(newest.get(keyOf(7)), offset);
+        write(IntStream.range(20, KEYS)
+                .mapToObj(i -> version(keyOf(i), 20, "small"))
+                .toList());
+        for (long commit = 1 << 20; Files.exists(file); commit += 1000) {
+            write(List.of(version(keyOf(0), commit, "time passes")));
+            rows.collect(commit);
+        }
+        assertThat(rows.holes().list()).containsExactly(new Hole(Span.of(keyOf(7)), 10));
+        assertThat(refusedKeys()).containsExactly(keyOf(7));
+    }
+
+    @Test
+    void aValueFileThatIsGoneIsOneHole() throws IOException {
+        writeTable(i -> version(keyOf(i), 10, noise(2000)));
+        folder.close();
+        Files.delete(files(".values").getFirst());
+        restart();
+        rows.collect(5);
+        assertThat(rows.holes().list()).hasSize(1);
+        assertThat(refusedKeys()).hasSize(KEYS);
+        mend();
+        assertWhole();
+    }
+
+    /** A search for an old version jumps by stamps, and the replaced versions still have theirs. */
+    @Test
+    void noReadReachesTheVersionsThatAMendHasReplaced() {
+        List<RowChange> history = IntStream.rangeClosed(1, 100)
+                .<RowChange>mapToObj(i -> version(keyOf(0), 1000L * i, "v" + i))
+                .toList();
+        rows.write(
+                ++sequence,
+                IntStream.range(0, 50).mapToObj(i -> history.get(2 * i)).toList());
+        rows.write(++sequence, List.of(new Mend(Span.of(keyOf(0)), history)));
+        for (int time = 0; time < 2; time++) {
+            for (int i = 1; i <= 100; i++) {
+                assertThat(rows.read(keyOf(0), 1000L * i + 1)).isEqualTo(history.get(i - 1));
+            }
+            rows.flush();
+            restart();
+        }
+    }
+}
