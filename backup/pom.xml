@@ -13,7 +13,7 @@
   <description>Backup and restore, for the nodes and for the command alike.</description>
 
   <properties>
-    <aws.version>2.59.7</aws.version>
+    <aws.version>2.61.10</aws.version>
   </properties>
 
   <dependencies>

@@ -25,7 +25,7 @@
     <dependency>
       <groupId>org.jsoup</groupId>
       <artifactId>jsoup</artifactId>
-      <version>1.23.2</version>
+      <version>1.24.1</version>
     </dependency>
     <dependency>
       <groupId>io.lhstore</groupId>
