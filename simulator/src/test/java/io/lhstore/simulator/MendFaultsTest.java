@@ -3,12 +3,18 @@ package io.lhstore.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.UnavailableException;
+import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Span;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.PeerMessage;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
@@ -81,6 +87,34 @@ class MendFaultsTest extends Script {
 
         put("a/", "again");
         assertThat(get("a/")).isEqualTo("again");
+    }
+
+    @Test
+    void aScanThatSkipsWhatIsUnavailableNamesWhatHasNoSoundCopy() {
+        startWith(3, "a/", "b/", "c/", "d/", "e/");
+        List<ByteString> keys = leader(0).disk().rows().keys();
+        long position = Keys.position(keys.get(3));
+        holders().forEach(host -> rot(host, Span.of(keys.get(1))));
+        holders().forEach(host -> rot(host, Span.of(new Range(position, position))));
+        seconds(2);
+        Request.Builder scan = Request.newBuilder().setKey(Keys.startOf(0)).setTimestamp(timestamp());
+        scan.getScanBuilder();
+        assertThat(await(ask(leader(0), scan)).getCode()).isEqualTo(Response.Code.INVALID);
+
+        scan.getScanBuilder().getFilterBuilder().setSkipUndecided(true);
+        Response.Builder pages = Response.newBuilder();
+        while (!scan.getKey().isEmpty()) {
+            Response page = await(ask(leader(0), scan));
+            assertThat(page.getCode()).isEqualTo(Response.Code.OK);
+            pages.mergeFrom(page);
+            scan.setKey(page.getResume());
+        }
+        assertThat(pages.getEntriesList())
+                .map(Response.Entry::getKey)
+                .containsExactly(keys.get(0), keys.get(2), keys.get(4));
+        assertThat(pages.getGapsList()).map(KeyGap::getFirst).containsExactly(Keys.position(keys.get(1)), position);
+        // Nothing else would let the cluster come to rest.
+        holders().forEach(host -> host.disk().rows().write(0, List.of(new RowChange.Clear(Range.ALL))));
     }
 
     private void assertIsLost() {

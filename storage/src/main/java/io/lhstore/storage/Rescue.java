@@ -2,14 +2,20 @@ package io.lhstore.storage;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.DamagedException;
+import io.lhstore.core.io.Holes;
+import io.lhstore.core.io.RowChange.Hole;
 import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.ReadOnlyVersions;
+import io.lhstore.storage.rocks.State;
 import io.lhstore.storage.rocks.View;
+import io.lhstore.storage.salvage.HoleLedger;
+import io.lhstore.storage.salvage.LostKeys;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -41,13 +47,20 @@ public final class Rescue {
         try (ReadOnlyVersions versions = new ReadOnlyVersions(tables);
                 View view = View.until(Database.after(range.last()), null)) {
             Path values = contents.resolve(RocksRows.VALUES);
+            Holes holes = new Holes(HoleLedger.decode(versions.read(State.HOLES)));
+            for (Span span : LostKeys.beside(tables)) {
+                holes = holes.with(new Hole(span, Long.MAX_VALUE));
+            }
+            holes.within(Span.of(range)).stream()
+                    .filter(hole -> !hole.span().isOneKey())
+                    .forEach(hole -> reader.lostKeys(hole.span().positions()));
             for (Range rest = range; rest != null; ) {
                 try (RocksIterator keys = versions.rocks.newIterator(view.options.setFillCache(false))) {
                     long reached = rest.first();
                     for (keys.seek(Database.startOf(rest)); keys.isValid(); keys.next()) {
                         Stored stored = new Stored(ByteString.copyFrom(keys.key()), keys.value());
                         reached = Keys.position(stored.key);
-                        pass(stored, values, reader);
+                        pass(stored, values, holes, reader);
                     }
                     rest = isSound(keys) ? null : skipDamage(versions, view, new Range(reached, range.last()), reader);
                 }
@@ -57,8 +70,8 @@ public final class Rescue {
         }
     }
 
-    private static void pass(Stored stored, Path values, Reader reader) throws IOException {
-        Version version = stored.loadFrom(values);
+    private static void pass(Stored stored, Path values, Holes holes, Reader reader) throws IOException {
+        Version version = holes.isWholeFrom(stored.key, stored.commit()) ? stored.loadFrom(values) : null;
         if (version == null) {
             reader.lostValue(stored.key);
         } else if (version.value() != null) {

@@ -21,7 +21,9 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.os.FaultyDisk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,6 +31,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
@@ -140,7 +143,11 @@ class DamagedRowsTest {
 
     private void assertWhole() {
         assertThat(refusedKeys()).isEmpty();
-        assertThat(drain(rows.export(Range.ALL))).hasSameSizeAs(written).containsAll(written);
+        List<RowChange> exported = drain(rows.export(Range.ALL));
+        assertThat(exported).hasSameSizeAs(written);
+        assertThat(Set.copyOf(exported).equals(Set.copyOf(written)))
+                .as("the export has all that was written")
+                .isTrue();
     }
 
     private void collectUntil(long safePoint, BooleanSupplier done) throws InterruptedException {
@@ -204,6 +211,32 @@ class DamagedRowsTest {
                 Files.write(file.getKey(), file.getValue());
             }
         }
+    }
+
+    @Test
+    void aRescueGivesNoOlderVersionFromAHole() throws IOException {
+        Path table = writeTwoTables();
+        restart();
+        FaultyDisk.flipBit(table, Files.size(table) / 2, 0);
+        refusedKeys();
+        rows.collect(5);
+        folder.close();
+        List<Range> lost = new ArrayList<>();
+        Rescue.read(DataFolder.setAside(path), Range.ALL, new Rescue.Reader() {
+            @Override
+            public void read(Version version) {
+                assertThat(version).isEqualTo(newest.get(version.key()));
+            }
+
+            @Override
+            public void lostValue(ByteString key) {}
+
+            @Override
+            public void lostKeys(Range range) {
+                lost.add(range);
+            }
+        });
+        assertThat(lost).hasSize(1);
     }
 
     /** An empty block is made in different ways, by its length. */
@@ -343,15 +376,51 @@ class DamagedRowsTest {
 
     @Test
     void aValueFileThatIsGoneIsOneHole() throws IOException {
-        writeTable(i -> version(keyOf(i), 10, noise(2000)));
+        for (int round = 0; round < 4; round++) {
+            int first = round * KEYS;
+            writeTable(i -> version(keyOf(first + i), 10, noise(1100)));
+        }
         folder.close();
         Files.delete(files(".values").getFirst());
         restart();
         rows.collect(5);
         assertThat(rows.holes().list()).hasSize(1);
-        assertThat(refusedKeys()).hasSize(KEYS);
+        assertThat(refusedKeys()).hasSize(4 * KEYS);
         mend();
         assertWhole();
+    }
+
+    @Test
+    void theNameOfAMendedKeyIsErasedWithIt() throws Exception {
+        // Compression leaves it as it is.
+        String name = "qwertzuiopasdfghjklyxcvbnm";
+        ByteString key = key(name, "");
+        rows.write(++sequence, List.of(new Mend(Span.of(key), List.of(version(key, 10, "v")))));
+        write(List.of(version(key, 20, null)));
+        rows.flush();
+        assertThat(isInAFile(name)).isTrue();
+        // A listing may miss a table that a compaction is just replacing.
+        for (long round = 1, absent = 0; absent < 5; round++) {
+            assertThat(round).as("the name goes").isLessThan(1000);
+            write(List.of(version(keyOf(0), round << 40, "time passes")));
+            rows.collect(round << 40);
+            rows.erase(round * 60_000, 60_000);
+            Thread.sleep(5);
+            absent = isInAFile(name) ? 0 : absent + 1;
+        }
+    }
+
+    private boolean isInAFile(String text) throws IOException {
+        try {
+            for (Path table : files(".sst")) {
+                if (Files.readString(table, ISO_8859_1).contains(text)) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (NoSuchFileException | UncheckedIOException compacted) {
+            return true;
+        }
     }
 
     /** A search for an old version jumps by stamps, and the replaced versions still have theirs. */

@@ -100,7 +100,8 @@ public record Holes(List<Hole> list) {
                     || (hole.span().isOneKey()
                             && (!query.wanted().test(key) || commits.applyAsLong(key) > hole.through()));
             if (!isHarmless) {
-                throw new HoleException(key);
+                throw new HoleException(
+                        key.size() < Keys.POSITION_BYTES ? hole.span().from() : key);
             }
         }
     }

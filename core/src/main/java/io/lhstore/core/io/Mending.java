@@ -1,7 +1,7 @@
 package io.lhstore.core.io;
 
 import com.google.protobuf.ByteString;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /** What the parts of a node that read its rows need to know of the mending of {@link Holes}. */
 public interface Mending {
@@ -11,9 +11,14 @@ public interface Mending {
     /** A read waits for this key, so it is mended first. */
     default void hasten(ByteString key) {}
 
-    /** Which keys no replica has, for people, if this is one of them. */
-    default @Nullable String loss(ByteString key) {
-        return null;
+    /** The key, or the damaged stretch that it is in, for people. */
+    default String name(ByteString key) {
+        return "some keys";
+    }
+
+    /** The parts of the span of which no replica has a sound copy, in order. */
+    default List<Span> lostIn(Span span) {
+        return List.of();
     }
 
     /** Whether no replica has a sound copy of any key in the span. Until that is known, a hole must not be copied. */

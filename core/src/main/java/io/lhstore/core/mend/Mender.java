@@ -93,15 +93,20 @@ public final class Mender implements Mending {
 
     @Override
     public void hasten(ByteString key) {
-        if (hastened.size() < MOST_HASTENED && key.size() >= Keys.POSITION_BYTES) {
+        if (hastened.size() < MOST_HASTENED) {
             hastened.add(key);
         }
     }
 
     @Override
-    public @Nullable String loss(ByteString key) {
-        Hole hole = lost.at(key);
-        return hole == null ? null : KeyText.of(Keys.isValid(key) ? Span.of(key) : hole.span());
+    public String name(ByteString key) {
+        Hole hole = context.rows.holes().at(key);
+        return KeyText.of(hole == null || Keys.isValid(key) ? Span.of(key) : hole.span());
+    }
+
+    @Override
+    public List<Span> lostIn(Span span) {
+        return lost.within(span).stream().map(Hole::span).toList();
     }
 
     @Override

@@ -193,9 +193,12 @@ public final class SharedRows {
 
     /** Answers a call whose read has met a hole. Its sender tries again, unless there is nothing to wait for. */
     public void refuse(Call call, HoleException hole) {
-        String loss = mending.loss(hole.key());
-        if (loss == null) {
-            call.reply(Code.RETRY, "damaged rows are being mended from another replica");
+        String keys = mending.name(hole.key());
+        if (mending.lostIn(Span.of(hole.key())).isEmpty()) {
+            call.reply(
+                    Code.RETRY,
+                    "the leader's copy of " + keys
+                            + " is damaged, and no other replica has mended it yet: start any node that is down");
             return;
         }
         // A later transaction may write the key. An outcome that is lost must not pass for a refusal.
@@ -204,7 +207,7 @@ public final class SharedRows {
             case COMMIT, CHECK -> Code.RETRY;
             default -> Code.INVALID;
         };
-        call.reply(code, "the disks are damaged: no replica has a sound copy of " + loss);
+        call.reply(code, "the disks are damaged: no replica has a sound copy of " + keys);
     }
 
     /** The reads that the workers have not finished. Behind a stuck disk, they outlast the requests that caused them. */

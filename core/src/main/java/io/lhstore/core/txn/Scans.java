@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
+import io.lhstore.core.io.Span;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
@@ -158,8 +159,14 @@ public final class Scans {
         ByteString reached = bucket.sweeps().reached(filter.getJob());
         long swept = bucket.sweeps().keys(filter.getJob(), filter.getPass());
         Predicate<Version> hidden = filter.getUnhidden() || filter.getDigest() ? Sweeping.NONE_HIDDEN : cells.hidden();
+        Range lost = filter.getSkipUndecided() && filter.getJob() == 0 ? leaveOutLost(call.request(), undecided) : null;
         Function<Rows, Response.Builder> read = rows -> {
-            Response.Builder page = page(rows, call.request(), range, bytes, undecided, reached, hidden);
+            if (lost != null && lost.contains(Keys.position(call.request().getKey()))) {
+                KeyGap.Builder gap = KeyGap.newBuilder().setFirst(lost.first()).setLast(lost.last());
+                return resumeAfter(lost, scan, Response.newBuilder().addGaps(gap));
+            }
+            Range readable = lost == null ? range : new Range(range.first(), lost.first() - 1);
+            Response.Builder page = page(rows, call.request(), readable, bytes, undecided, reached, hidden);
             boolean last = page.getResume().isEmpty() || !range.contains(Keys.position(page.getResume()));
             return filter.getJob() != 0 && last ? page.setSwept(swept) : page;
         };
@@ -177,6 +184,24 @@ public final class Scans {
         } else {
             queue.run(call, read, done);
         }
+    }
+
+    /**
+     * For a scan that goes on without what it can't have. Adds the single keys of which no replica has a sound copy, and
+     * returns the positions of the next stretch of such keys, if there is one.
+     */
+    private @Nullable Range leaveOutLost(Request request, Set<ByteString> leftOut) {
+        for (Span lost : context.rows.mending().lostIn(Span.of(range))) {
+            if (lost.isOneKey() && isWithin(request, lost.from())) {
+                leftOut.add(lost.from());
+            } else if (!lost.isOneKey()
+                    && Keys.ORDER.compare(
+                                    request.getKey(), Span.of(lost.positions()).to())
+                            < 0) {
+                return lost.positions();
+            }
+        }
+        return null;
     }
 
     /** If true, the call has been answered. Below the horizon, the rows were replaced with no record of it. */
@@ -254,12 +279,13 @@ public final class Scans {
             response.setDigest(ScanFilters.digest(response.getEntriesList(), range))
                     .clearEntries();
         }
-        if (resume != null) {
-            return response.setResume(resume);
-        }
-        ByteString nextBucket = Keys.startOf(range.last() + 1);
-        return range.last() != Range.ALL.last() && nextBucket.startsWith(scan.getPrefix())
-                ? response.setResume(nextBucket)
+        return resume != null ? response.setResume(resume) : resumeAfter(range, scan, response);
+    }
+
+    private static Response.Builder resumeAfter(Range range, Request.Scan scan, Response.Builder response) {
+        ByteString next = Keys.startOf(range.last() + 1);
+        return range.last() != Range.ALL.last() && next.startsWith(scan.getPrefix())
+                ? response.setResume(next)
                 : response;
     }
 

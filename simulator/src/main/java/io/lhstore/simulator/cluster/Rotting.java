@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.NodeInfo;
+import io.lhstore.protocol.wire.Placement;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
@@ -32,9 +33,24 @@ final class Rotting {
                     && hasOtherCopies(host, span)) {
                 host.disk().rows().rot(span, dice.nextLong());
                 struck = true;
+                noteCompany(span);
             }
         }
         return struck;
+    }
+
+    private void noteCompany(Span span) {
+        if (cluster.hosts().stream().anyMatch(Host::isDestroyed)) {
+            cluster.world.count("rot beside a destroyed machine", 1);
+        }
+        for (int bucket = 0; bucket < cluster.layout.bucketLimit(); bucket++) {
+            Placement placement = cluster.layout.placement(bucket);
+            if (placement != null
+                    && placement.getTargetCount() > 0
+                    && Span.of(Range.of(bucket, placement.getLevel())).overlaps(span)) {
+                cluster.world.count("rot during a move", 1);
+            }
+        }
     }
 
     private boolean hasOtherCopies(Host host, Span span) {

@@ -1,10 +1,11 @@
 package io.lhstore.storage.rocks;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -19,6 +20,7 @@ public final class ReadOnlyVersions implements AutoCloseable {
     public final RocksDB rocks;
     private final Tuning tuning;
     private final DBOptions options;
+    private final List<ColumnFamilyHandle> families = new ArrayList<>();
 
     public ReadOnlyVersions(Path folder) throws IOException, RocksDBException {
         NativeLibrary.load(folder.resolveSibling("unpacked"));
@@ -26,15 +28,21 @@ public final class ReadOnlyVersions implements AutoCloseable {
         tuning = new Tuning(MEMORY_BYTES, 0, 0);
         options = new DBOptions().setParanoidChecks(false).setMaxOpenFiles(OPEN_FILES);
         try {
-            rocks = RocksDB.openReadOnly(
-                    options,
-                    folder.toString(),
-                    List.of(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuning.versions)),
-                    new ArrayList<>());
+            rocks = RocksDB.openReadOnly(options, folder.toString(), tuning.families(), families);
         } catch (RocksDBException e) {
             options.close();
             tuning.close();
             throw e;
+        }
+    }
+
+    /** Empty also if it can't be read. */
+    public ByteBuffer read(State state) {
+        try {
+            byte[] value = rocks.get(families.getLast(), state.key());
+            return ByteBuffer.wrap(value == null ? new byte[0] : value);
+        } catch (RocksDBException e) {
+            return ByteBuffer.allocate(0);
         }
     }
 

@@ -206,7 +206,7 @@ public final class RowWriter {
             }
         }
         lastClearStamp = stamp;
-        stage(State.MENDED, reader.saveMended());
+
         List<Hole> left = new ArrayList<>();
         for (RowChange row : rows) {
             if (row instanceof Hole hole) {
@@ -436,6 +436,7 @@ public final class RowWriter {
             stage(State.HOLES, ledger.save());
         }
         stage(State.CLEARS, clears.save());
+        stage(State.MENDED, reader.saveMended());
         ValueLog.Saved saved = values.save();
         stage(State.VALUES, saved.files());
         stage(State.VALUE_RANGES, saved.ranges());

@@ -27,7 +27,7 @@ public final class ValueSalvage {
     private static final Logger LOG = LoggerFactory.getLogger(ValueSalvage.class);
 
     /** More keys are one hole, with all the keys between them, which is mended by pages. */
-    private static final int MOST_HOLES = 256;
+    private static final int MOST_HOLES = 2048;
 
     private final Database database;
     private final ValueLog values;

@@ -115,8 +115,13 @@ public final class VersionReader implements AutoCloseable {
     }
 
     /** To be called before anything below the stamp is freed or forgotten. */
-    public void refuseBelow(long stamp) {
+    public synchronized void refuseBelow(long stamp) {
         floor = stamp;
+        Hole replaced = mended;
+        if (replaced != null && replaced.through() < stamp) {
+            // It names keys, which erasure must reach.
+            mended = null;
+        }
         clears.forgetBelow(stamp);
     }
 
@@ -146,12 +151,12 @@ public final class VersionReader implements AutoCloseable {
      * To be called for each tombstone of a mend, before a version follows it. A search that jumped below it would take
      * the replaced versions for the key's history.
      */
-    void mended(Span span, long stamp) {
+    synchronized void mended(Span span, long stamp) {
         Hole earlier = mended;
-        mended = new Hole(earlier == null || earlier.through() < floor ? span : span.joined(earlier.span()), stamp);
+        mended = new Hole(earlier == null ? span : span.joined(earlier.span()), stamp);
     }
 
-    byte[] saveMended() {
+    synchronized byte[] saveMended() {
         return HoleLedger.encode(mended == null ? List.of() : List.of(mended));
     }
 

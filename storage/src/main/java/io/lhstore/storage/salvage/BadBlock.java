@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.regex.Matcher;
@@ -21,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * So it is written over with an empty one of the same length. This depends on the table format, which is fixed.
  */
 @SuppressWarnings("ByteBufferBackingArray") // It allocates each buffer itself.
-record BadBlock(Path table, long offset, int size) {
-    private static final Pattern REPORT =
-            Pattern.compile("block checksum mismatch.* in (.+\\.sst) offset (\\d+) size (\\d+)");
+record BadBlock(Path table, long offset, int size, boolean isFilter) {
+    private static final Pattern REPORT = Pattern.compile(
+            "block checksum mismatch.* in (.+\\.sst) offset (\\d+) size (\\d+)(, block_type = Filter\\b)?");
 
     /** The kind of compression (1), and the checksum (4). */
     private static final int TRAILER_BYTES = 5;
@@ -42,7 +43,10 @@ record BadBlock(Path table, long offset, int size) {
         Matcher report = REPORT.matcher(String.valueOf(message));
         return report.find()
                 ? new BadBlock(
-                        Path.of(report.group(1)), Long.parseLong(report.group(2)), Integer.parseInt(report.group(3)))
+                        Path.of(report.group(1)),
+                        Long.parseLong(report.group(2)),
+                        Integer.parseInt(report.group(3)),
+                        report.group(4) != null)
                 : null;
     }
 
@@ -70,9 +74,9 @@ record BadBlock(Path table, long offset, int size) {
         return replaceBy(empty);
     }
 
-    /** For a part of the filter, where zeros exclude no key. Returns false if it reads well this time. */
+    /** For a part of the filter, where zeros exclude no key. Returns false if it is none, or reads well this time. */
     boolean blankFilter() throws IOException {
-        return replaceBy(zeros());
+        return isFilter && replaceBy(zeros());
     }
 
     private ByteBuffer zeros() {
@@ -83,6 +87,8 @@ record BadBlock(Path table, long offset, int size) {
         try (FileChannel file = FileChannel.open(table)) {
             ByteBuffer block = read(file, offset, size + TRAILER_BYTES);
             return block.getInt(size + 1) != checksum(block, file);
+        } catch (NoSuchFileException compacted) {
+            return false;
         }
     }
 

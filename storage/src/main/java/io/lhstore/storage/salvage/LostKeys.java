@@ -18,7 +18,7 @@ import java.util.zip.CRC32C;
  * A file with the keys that tables have lost, or are about to lose, and that the ledger may not have flushed yet. A start
  * adds them to the holes. A table can lose keys while RocksDB is closed, or takes no writes.
  */
-final class LostKeys {
+public final class LostKeys {
     private final Path file;
     private final Disk disk;
 
@@ -27,7 +27,16 @@ final class LostKeys {
         this.disk = disk;
     }
 
+    /** Of the RocksDB in that folder, which is closed. */
+    public static List<Span> beside(Path folder) throws IOException {
+        return read(folder.resolveSibling("lost_keys"));
+    }
+
     List<Span> read() throws IOException {
+        return read(file);
+    }
+
+    private static List<Span> read(Path file) throws IOException {
         if (!Disk.exists(file)) {
             return List.of();
         }
