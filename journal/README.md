@@ -72,6 +72,7 @@ the [manual](../README.md#manual) describes the product.
 - [A tight disk](tight-disk.md)
 - [Beyond memory: PostgreSQL, the roofline and the stalls](storage-beyond-memory.md)
 - [Storage's regulators, each by itself](storage-regulators.md)
+- [Damaged rows are holes, and are mended key by key](mending.md)
 - [Deleted means gone](erasure.md)
 - [Clean-up after a commit from the future](far-commits.md)
 - [The shared log: recycled segments, direct writes, and no names to sync](shared-log.md)

@@ -1,0 +1,82 @@
+# Damaged rows are holes, and are mended key by key
+
+## The problem
+
+Any failed checksum made a node set its folder aside. So [two bits on two nodes](bugs/two-bits-lose-majority.md) cost 6 of 16 buckets their majority.
+On hundreds of servers, repairs read cold data all the time, and they do so just when a replica is already missing.
+
+## One owner
+
+The rows own a list of *holes*. A hole is a span of keys and a timestamp, *through*: up to it, versions and markers may be missing, and older ones may show in their place.
+The list is saved with the rows. It knows no buckets, so a restart, a split or a move needs no code for it, and the `Clear` of a replica that leaves takes its holes along.
+
+The timestamp is what lets a key live on. A read that finds a version above it is right, whatever was lost below. So a key with no sound copy can be written or deleted,
+and its hole ends when the safe point has passed that write.
+
+| who meets damage | what happens |
+|---|---|
+| A get, a scan, changes, `verify`, a backup, a listing of notifications | `HoleException`. The call gets `RETRY`, and its key is mended first. If no replica has it, `INVALID` with its name, which every client shows as a refusal. |
+| A prewrite's check | The same, but `CONFLICT` if it is lost: a later transaction needs no check there. |
+| A commit's or a lock's outcome | Always `RETRY`. A coordinator would take a refusal for a rollback. |
+| The shelf, a restore's checks | `SharedRows` repeats the read until the hole is gone. To them it is a slow disk. |
+| Applying | Its lookup salvages the table and goes on. What it may miss is below the hole's timestamp. |
+| An export | It goes on past the damage, and ends with its holes. A snapshot or a recovery's search is then made again. |
+| The cleaner, erasure | They have the file salvaged, and go on. |
+| A compaction | The error is taken back, the table is salvaged, and RocksDB tries again. |
+| A start | As a read, or the table is dropped. |
+
+## What to fetch
+
+None of the other options was built. They were ruled out by cases.
+
+| option | against it |
+|---|---|
+| Drop the replica, and take a snapshot | Three replicas with one bad bit each have no donor. Beside a dead node, the bucket has no majority meanwhile. |
+| Write the value's bytes back in place | Neat for values, and nothing for tables. A snapshot with a lost key would need the general way anyway. |
+| `Clear` the positions and fill them again | A row may have gigabytes, and each page would add to the list of clears that every lookup passes. |
+| A command in the bucket's log | The rows still change between the read and the entry, and two sound replicas pay for one. |
+| **Replace the keys' versions, outside the log** | Chosen. A crash before the flush only brings the hole back. |
+
+The bucket goes on during a fetch. The asker notes all changes to the span from its question on. The donor answers once it has applied as much as the asker had, and the asker waits
+until it has applied as much as the donor had. The donor's rows and the noted changes are then exact. Each key that has any entry gets a tombstone first, so a key
+whose lost tombstone the donor has long collected does not come back.
+
+Two traps. A search for an old version bisects by stamps, and would jump below that tombstone: `State.MENDED` stops it. And a cache may still have the sound block, with a
+tombstone that the disk has lost. So keys that look deleted get a new tombstone too.
+
+## When a key is lost
+
+My first plan gave a key up after one round of questions, and let snapshots carry the hole. That loses data with one bit and no dead disk: the leader copies its hole to a follower that was behind, the two go on,
+and the third, which was only cut off, returns to a snapshot that clears the last copy.
+
+So no snapshot is sent while its bucket has a hole that could still be mended. Then every majority has a voter besides the damaged one that is current and sound.
+A key is lost only when each other voter says that it is damaged there too, has been removed, or waits for a snapshot itself. The price is that a bucket may wait for a node that is down.
+
+## Getting RocksDB past a bad block
+
+| option | result |
+|---|---|
+| Delete the table | RocksDB 11 has no call for one table, and none at all for level 0. A table there has keys of every bucket, so two such holes always overlap. Kept only for a table that does not open, by a record that we append to the manifest. |
+| Copy all that is readable into a new database | The node is down for as long as that takes, and needs the room twice. Not built. |
+| `paranoid_checks=false` | It would also hide failed flushes. Not built. |
+| **Write an empty block of the same length in its place** | Chosen. The hole is one block wide, and the table's range tombstones stay. |
+
+What failed on the way:
+
+- A block of zeros passes as empty for iterators, but a `Get` then crashed the process: RocksDB leaves that iterator half made. An empty block needs a restart point, so its length must divide by four,
+  or an empty hash index must fill the rest. That index exists only up to 64 KiB.
+- After a compaction has met a bad checksum, RocksDB refuses all writes. Only a listener of the C interface can take the error back. With that listener, the tests' JVM hung at its exit. It no longer does since
+  a second listener detaches RocksDB's thread from the JVM.
+- RocksDB parses a table's properties before it checks them. 70 flips gave "properties unsorted" with no file's name, so a start then looks for the table itself.
+
+I flipped one bit in each of the last 3,000 bytes of a table but the format's version, once before a start and once under a running node. No read was wrong, and a mend made the rows whole each time.
+About 1,450 of those bytes cost the whole table at a start. `-Dstep=1` makes `DamagedRowsTest` do that again.
+
+## Limits
+
+- A hole is wider than what was lost. A block of a table in level 0 spans many keys of other tables, and two replicas' holes that overlap can't mend each other there.
+- A stretch with no sound copy stays until the cluster is restored elsewhere. Sweeps and the shelf of its bucket do not get past it, and sweeps do not get past a single lost key either.
+- A replica that is so far behind that it needs a snapshot is no donor, though it may have the lost version. Nor is one that a recovery passes over.
+- A mend carries up to 10.7 MiB of one key's history. Older versions stay a hole until the safe point has passed them.
+- A node of the last release does not answer, so during an upgrade a mend waits for a second new replica.
+- A read that fails with an error of the device, and a flipped bit in a table's format version, still stop the node with its data kept.
