@@ -211,7 +211,7 @@ class FullHeapTest {
     }
 
     @Test
-    void aLongCommitIsRefusedUnparsedBesideTheLargestTransaction() throws IOException {
+    void aLongCommitIsRefusedUnparsedBesideTheLargestTransaction() throws Exception {
         up(1, 1, Map.of());
         assertThat(lock(i -> key("row", "%020d".formatted(i)), 640)).isTrue();
 
@@ -223,8 +223,11 @@ class FullHeapTest {
             Response refusal = caller.receive().getResponses(0);
             assertThat(refusal.getId()).isEqualTo(1);
             assertThat(refusal.getCode()).isEqualTo(Code.OVERLOADED);
+            assertThat(refusal.getReason()).isEqualTo("coordinator");
             assertThat(caller.receive().getResponses(0).getId()).isEqualTo(2);
         }
+        assertThat(Probe.page(cluster.address(1), "/metrics").body())
+                .containsPattern("lhstore_refusals_total\\{reason=\"coordinator\"} [1-9]");
     }
 
     private void up(int nodes, int buckets, Map<String, String> settings) {

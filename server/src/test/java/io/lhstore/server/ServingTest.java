@@ -238,6 +238,8 @@ class ServingTest {
                         .isEqualTo("ok\n"));
         assertThat(Probe.page(cluster.address(1), "/metrics").body())
                 .contains("# TYPE lhstore_commits_total counter", "lhstore_healthy 1.0", "lhstore_loop_stalls_total ")
+                .contains("lhstore_refusals_total{reason=\"disk_space\"} 0.0")
+                .doesNotContain("lhstore_refused_")
                 .containsPattern("lhstore_log_syncs_total [1-9]")
                 .containsPattern("lhstore_disk_free_bytes [1-9]")
                 .containsPattern("lhstore_disk_work_seconds_count\\{lane=\"log\"} [1-9]");

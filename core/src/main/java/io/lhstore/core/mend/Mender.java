@@ -1,6 +1,7 @@
 package io.lhstore.core.mend;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.admission.Reserve;
 import io.lhstore.core.io.Holes;
 import io.lhstore.core.io.Mending;
 import io.lhstore.core.io.RowChange;
@@ -46,6 +47,7 @@ public final class Mender implements Mending {
 
     private final Context context;
     private final Replicas replicas;
+    private final Reserve reserve;
     private final Donor donor;
     private final long periodMillis;
     private final SequencedSet<ByteString> hastened = new LinkedHashSet<>();
@@ -63,7 +65,8 @@ public final class Mender implements Mending {
     private boolean isWriting;
     private long nextAt;
 
-    public Mender(Context context, Replicas replicas) {
+    public Mender(Context context, Replicas replicas, Reserve reserve) {
+        this.reserve = reserve;
         this.context = context;
         this.replicas = replicas;
         donor = new Donor(context, replicas);
@@ -130,11 +133,7 @@ public final class Mender implements Mending {
             fetch = null;
             conclude(outcome);
         }
-        if (fetch == null
-                && !isWriting
-                && !holes.isEmpty()
-                && context.now() >= nextAt
-                && !context.reserve.isAtFloor()) {
+        if (fetch == null && !isWriting && !holes.isEmpty() && context.now() >= nextAt && !reserve.isAtFloor()) {
             beginNext();
         }
     }

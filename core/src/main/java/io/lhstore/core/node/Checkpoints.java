@@ -1,6 +1,7 @@
 package io.lhstore.core.node;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.admission.Reserve;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Encoding;
 import io.lhstore.core.io.Environment;
@@ -50,6 +51,7 @@ final class Checkpoints {
     private final Context context;
     private final Environment environment;
     private final Replicas replicas;
+    private final Reserve reserve;
     private final Membership membership;
     private final Starts starts;
     private final HighWater highWater;
@@ -75,7 +77,9 @@ final class Checkpoints {
             Replicas replicas,
             Membership membership,
             Starts starts,
-            HighWater highWater) {
+            HighWater highWater,
+            Reserve reserve) {
+        this.reserve = reserve;
         this.highWater = highWater;
         this.starts = starts;
         this.context = context;
@@ -162,7 +166,7 @@ final class Checkpoints {
         long logBytesBefore = logBytesAtLast;
         logBytesAtLast = context.log.totalBytes();
         fileBytesAtLast = context.log.fileBytes();
-        lockBytesAtLast = context.reserve.lockBytes();
+        lockBytesAtLast = reserve.lockBytes();
         lastAt = context.clock.now();
         context.rows.change(new RowChange.SaveCheckpoint(
                 Encoding.of(checkpoint.setSequence(sequence).build()).with(Checkpoint.REPLICAS_FIELD_NUMBER, saved)));
@@ -195,7 +199,7 @@ final class Checkpoints {
         boolean isOld = context.clock.now() - lastAt >= (long) ((double) EVERY_MILLIS * share);
         long fileBytes = context.log.fileBytes() - fileBytesAtLast;
         // Locks that have ended still take room in the last checkpoint.
-        long staleBytes = Math.max(0, lockBytesAtLast - context.reserve.lockBytes());
+        long staleBytes = Math.max(0, lockBytesAtLast - reserve.lockBytes());
         return logBytes() >= (isOld ? dueBytes / LEAST_SHARE : dueBytes)
                 || fileBytes >= dueBytes
                 || (context.disk.isFull() && fileBytes + staleBytes >= fullEveryBytes);

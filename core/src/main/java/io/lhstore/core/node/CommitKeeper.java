@@ -1,6 +1,7 @@
 package io.lhstore.core.node;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.admission.Reserve;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.runtime.Context;
@@ -22,6 +23,7 @@ final class CommitKeeper {
     private static final int MARKER_BYTES = 32;
 
     private final Context context;
+    private final Reserve reserve;
 
     /** The excusal that the rows have durable markers for. A restart goes through them again. */
     private long keptVersion;
@@ -35,7 +37,8 @@ final class CommitKeeper {
     /** By markers, since the disk last had room. */
     private long takenBytes;
 
-    CommitKeeper(Context context) {
+    CommitKeeper(Context context, Reserve reserve) {
+        this.reserve = reserve;
         this.context = context;
     }
 
@@ -108,7 +111,7 @@ final class CommitKeeper {
         if (!context.disk.isFull()) {
             takenBytes = 0;
         }
-        return context.reserve.hasRoomForMarkers(takenBytes + bytesOf(key));
+        return reserve.hasRoomForMarkers(takenBytes + bytesOf(key));
     }
 
     private static long bytesOf(ByteString key) {

@@ -1,6 +1,7 @@
 package io.lhstore.core.node;
 
 import com.google.protobuf.MessageLite;
+import io.lhstore.core.admission.Admission;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.control.ControlGroup;
 import io.lhstore.core.io.Environment;
@@ -13,7 +14,6 @@ import io.lhstore.core.recovery.HighWater;
 import io.lhstore.core.recovery.RecoveryDuties;
 import io.lhstore.core.replica.Machine;
 import io.lhstore.core.replica.Replicas;
-import io.lhstore.core.routing.Admission;
 import io.lhstore.core.routing.Coordination;
 import io.lhstore.core.routing.Directory;
 import io.lhstore.core.routing.Router;
@@ -64,7 +64,6 @@ public final class Node {
     private final HighWater highWater;
     private final RecoveryDuties recovery;
     private final Activities activities;
-    private final LockMemory lockMemory;
 
     /**
      * Replays the log on the calling thread.
@@ -79,23 +78,22 @@ public final class Node {
         oracleWatch = new OracleWatch(context);
         dispatcher = new Dispatcher(context);
         highWater = new HighWater(context);
-        bucketServices = new BucketServices(context, oracleWatch, dispatcher, highWater::covers);
         replicas = new Replicas(context, this::load);
-        admission = new Admission(context);
+        admission = new Admission(context, replicas, environment);
+        bucketServices = new BucketServices(context, admission, oracleWatch, dispatcher, highWater::covers);
         compatibility = new Compatibility(context, self);
         Directory directory = new Directory(context, replicas);
         router = new Router(context, replicas, directory, admission);
         coordination = new Coordination(context, router, directory, admission);
-        sweeper = new Sweeper(context, replicas, coordination, admission, bucketServices);
+        sweeper = new Sweeper(context, replicas, coordination, admission);
         membership = new Membership(self, seeds, context, replicas);
         starts = new Starts(context, environment.network());
         succession = new Succession(context, membership, starts);
         reporter = new Reporter(context, replicas, membership, directory, router, sweeper);
-        checkpoints = new Checkpoints(context, environment, replicas, membership, starts, highWater);
-        upkeep = new Upkeep(context, replicas, environment.log(), oracleWatch);
-        mender = new Mender(context, replicas);
+        checkpoints = new Checkpoints(context, environment, replicas, membership, starts, highWater, admission.reserve);
+        upkeep = new Upkeep(context, replicas, environment.log(), oracleWatch, admission.reserve);
+        mender = new Mender(context, replicas, admission.reserve);
         context.rows.mendWith(mender);
-        lockMemory = new LockMemory(context, replicas, coordination, environment.network());
         activities = new Activities(context, replicas);
         recovery = new RecoveryDuties(context, replicas, highWater, succession::adopt);
         checkpoints.recover();
@@ -176,7 +174,6 @@ public final class Node {
             admission.tick();
             router.tick();
             coordination.tick();
-            bucketServices.tick();
             dispatcher.tick();
             sweeper.tick();
             reporter.tick();
@@ -200,7 +197,7 @@ public final class Node {
             context.rows.flush();
         } while (context.log.hasReadyActions() || router.hasWork() || coordination.hasWork() || replicas.hasWork());
         if (membership.isMember()) {
-            lockMemory.review();
+            admission.review(coordination.coordinator());
         }
         checkpoints.syncLog();
         dispatcher.flush();
@@ -252,16 +249,10 @@ public final class Node {
         replicas.newlySilent().forEach(frame::addSilent);
 
         return compatibility
-                .sign(succession.sign(starts.sign(frame)))
+                .sign(succession.sign(starts.sign(admission.sign(frame))))
                 .setFrom(context.self())
                 .setBuckets(context.layout.buckets())
                 .setTableVersion(context.layout.version())
-                .setDiskFull(context.disk.isFull())
-                .setDeletionsWait(context.reserve.holdsDeletionsBack())
-                .setDiskAtFloor(context.reserve.isAtFloor())
-                .setLockFavoured(context.peers.lockRule(context.self()).favoured())
-                .setLockCutoff(context.peers.lockRule(context.self()).cutoff())
-                .setStartDelayMillis(admission.startDelayMillis())
                 .setInvitesCoordination(coordination.invites())
                 .setStrained(admission.isStrained() || replicas.isSettling())
                 .setLeaving(context.peers.isGone(context.self()));
@@ -269,8 +260,9 @@ public final class Node {
 
     private void receiveFromPeer(int from, Frame frame) {
         context.peers.heard(frame, context.now());
+        admission.heard(frame);
         frame.getRaftList().forEach(message -> {
-            if (!lockMemory.intake.putsOff(message)) {
+            if (!admission.intake.putsOff(message)) {
                 replicas.receive(from, message);
             }
         });
@@ -289,7 +281,7 @@ public final class Node {
             switch (message.getKindCase()) {
                 case REPORT -> reporter.onReport(message.getReport());
                 case DIRECTIVE -> reporter.onDirective(message.getDirective());
-                case SNAPSHOT_PART -> lockMemory.intake.receive(from, message.getSnapshotPart());
+                case SNAPSHOT_PART -> admission.intake.receive(from, message.getSnapshotPart());
                 case PROBE -> reporter.onProbe(from, message.getProbe());
                 case SPARED -> replicas.fullDisks.receive(message.getSpared());
                 case MEND_REQUEST -> mender.receive(from, message.getMendRequest());

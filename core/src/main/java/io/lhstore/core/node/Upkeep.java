@@ -1,5 +1,6 @@
 package io.lhstore.core.node;
 
+import io.lhstore.core.admission.Reserve;
 import io.lhstore.core.io.Log;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.oracle.OracleWatch;
@@ -18,6 +19,7 @@ final class Upkeep {
 
     private final Context context;
     private final Replicas replicas;
+    private final Reserve reserve;
     private final Log log;
     private final OracleWatch oracle;
     private final CommitKeeper keeper;
@@ -27,14 +29,15 @@ final class Upkeep {
     private boolean measuring;
     private boolean askingForSpace;
 
-    Upkeep(Context context, Replicas replicas, Log log, OracleWatch oracle) {
+    Upkeep(Context context, Replicas replicas, Log log, OracleWatch oracle, Reserve reserve) {
+        this.reserve = reserve;
         this.context = context;
         this.replicas = replicas;
         this.log = log;
         this.oracle = oracle;
-        keeper = new CommitKeeper(context);
+        keeper = new CommitKeeper(context, reserve);
         period = context.every(Setting.REPORT_MILLIS);
-        context.reserve.observeFreeSpace(log.freeBytes());
+        reserve.observeFreeSpace(log.freeBytes());
     }
 
     void tick() {
@@ -84,7 +87,7 @@ final class Upkeep {
         askingForSpace = true;
         context.disk.run(Lane.LOG, log::freeBytes, bytes -> {
             askingForSpace = false;
-            context.reserve.observeFreeSpace(bytes);
+            reserve.observeFreeSpace(bytes);
         });
     }
 

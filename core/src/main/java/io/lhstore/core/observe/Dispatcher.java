@@ -110,9 +110,7 @@ public final class Dispatcher {
         if (asked.getLimit() == 0) {
             answer(waiter, Response.newBuilder());
         } else if (market.waiters.size() >= context.settings.get(Setting.REQUEST_LIMIT)) {
-            answer(
-                    waiter,
-                    Response.newBuilder().setCode(Response.Code.OVERLOADED).setDetail("too many workers wait"));
+            answer(waiter, context.refuse(WorkRelay.CROWDED));
         } else {
             market.waiters.put(asked.getWorker(), waiter);
         }

@@ -2,6 +2,7 @@ package io.lhstore.core.observe;
 
 import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.request.Refusal;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -12,6 +13,8 @@ import java.util.function.Consumer;
 
 /** Passes a worker's requests on to a node that the worker can't reach, and the answers back. */
 final class WorkRelay {
+
+    static final Refusal CROWDED = new Refusal(Refusal.Reason.WORKERS, "too many workers wait");
 
     /** The router's forwards have ids below this. */
     private static final long LEAST_ID = 1L << 62;
@@ -34,7 +37,7 @@ final class WorkRelay {
         if (member == null || member.getState() == Member.State.REMOVED) {
             answer.accept(unreached());
         } else if (passed.size() >= context.settings.get(Setting.REQUEST_LIMIT)) {
-            answer.accept(Response.newBuilder().setCode(Code.OVERLOADED).setDetail("too many workers wait"));
+            answer.accept(context.refuse(CROWDED));
         } else {
             // An answer to an earlier boot must match no request of this one.
             lastId = lastId == 0 ? LEAST_ID + (context.random.nextLong() >>> 3) : lastId + 1;

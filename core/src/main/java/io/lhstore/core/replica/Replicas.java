@@ -190,8 +190,8 @@ public final class Replicas {
         }
     }
 
-    public void receive(int from, SnapshotPart part, boolean diskFull) {
-        receiver.receive(from, part, diskFull);
+    public void receive(int from, SnapshotPart part, SnapshotRoom room) {
+        receiver.receive(from, part, room);
     }
 
     /** Adds how far the group's snapshots have got. */

@@ -44,7 +44,7 @@ final class SnapshotReceiver {
         this.replicas = replicas;
     }
 
-    void receive(int from, SnapshotPart part, boolean diskFull) {
+    void receive(int from, SnapshotPart part, SnapshotRoom room) {
         if (part.getChecksum() != RowChunks.checksum(part)) {
             return;
         }
@@ -54,7 +54,7 @@ final class SnapshotReceiver {
         if (install != null && install.offer.getTransfer() == part.getTransfer()) {
             install.heardAt = context.now();
             if (part.getNumber() == install.received + 1) {
-                if (Groups.isBucket(replica.group()) && !part.getLast() && isAtFloor()) {
+                if (Groups.isBucket(replica.group()) && !part.getLast() && !room.hasRoomForNextPart()) {
                     // The sender repeats it for a while. The rows of a snapshot that is given up keep their room for
                     // long.
                     return;
@@ -62,7 +62,7 @@ final class SnapshotReceiver {
                 store(replica, install, part);
             }
         } else {
-            accepted = part.getNumber() == 0 && begin(from, replica, part, diskFull);
+            accepted = part.getNumber() == 0 && begin(from, replica, part, room);
         }
         if (!accepted) {
             context.count(Counter.SNAPSHOTS_REFUSED);
@@ -90,7 +90,7 @@ final class SnapshotReceiver {
         }
     }
 
-    private boolean begin(int from, Replica replica, SnapshotPart offer, boolean diskFull) {
+    private boolean begin(int from, Replica replica, SnapshotPart offer, SnapshotRoom room) {
         Raft raft = replica.raft();
         if (replicas.mover.isReplaced(replica.group(), offer.getPoint().getIndex())
                 || !raft.hearLeader(from, offer.getTerm())) {
@@ -111,10 +111,10 @@ final class SnapshotReceiver {
         boolean outdated = replicas.mover.isRemoved(replica.group(), point.getConfigurationIndex());
         // A leader offers a full node its own bucket again only when the group can't do without it.
         boolean noRoom =
-                diskFull && !(replicas.mover.isHome(replica.group()) && context.reserve.hasRoomFor(offer.getBytes()));
+                context.disk.isFull() && !(replicas.mover.isHome(replica.group()) && room.hasRoomFor(offer.getBytes()));
         if (useless
                 || outdated
-                || (bucket && (busy || noRoom || !fitsBesideOthers(offer)))
+                || (bucket && (busy || noRoom || !fitsBesideOthers(offer, room)))
                 || (bucket && replicas.claiming(Range.of(replica.group(), offer.getLevel()), replica) != null)) {
             return false;
         }
@@ -129,19 +129,13 @@ final class SnapshotReceiver {
         return true;
     }
 
-    /** Snapshots can take the whole reserve between two measurements. */
-    private boolean isAtFloor() {
-        context.reserve.review();
-        return context.reserve.isAtFloor();
-    }
-
     /** Several that share too little room would all be cut short. One alone may try, since its size is an estimate. */
-    private boolean fitsBesideOthers(SnapshotPart offer) {
+    private boolean fitsBesideOthers(SnapshotPart offer, SnapshotRoom room) {
         long others = installs.values().stream()
                 .filter(install -> install.offer.getGroup() != offer.getGroup())
                 .mapToLong(install -> install.offer.getBytes())
                 .sum();
-        return others == 0 || context.reserve.canSpare(others + offer.getBytes());
+        return others == 0 || room.canSpare(others + offer.getBytes());
     }
 
     /** A history that a rebuild has replaced may have split off buckets which the table never heard of. */

@@ -59,13 +59,6 @@ public final class Tenure {
         return leader.hasRoom();
     }
 
-    /** Whether what is proposed now must be written to a full disk. */
-    public boolean needsFullNode() {
-        return (context.peers.anyFull() || context.disk.isFull())
-                && !hasRoom()
-                && voters().stream().anyMatch(context.fitness::isFull);
-    }
-
     /** Whether new writes should wait for a replica that has long been behind. */
     public boolean isOutrunningReplica() {
         return leader.isOutrunningFollower();

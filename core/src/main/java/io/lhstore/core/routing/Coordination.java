@@ -1,11 +1,14 @@
 package io.lhstore.core.routing;
 
+import io.lhstore.core.admission.Admission;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.request.Coordinator;
 import io.lhstore.protocol.request.Operation;
+import io.lhstore.protocol.request.Refusal;
+import io.lhstore.protocol.request.Refusal.Reason;
 import io.lhstore.protocol.request.SweepStep;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.Coordinated;
@@ -49,8 +52,7 @@ public final class Coordination {
         boolean served;
 
         Run(Coordinator.Factory factory) {
-            Coordinator.Room room = new Coordinator.Room(
-                    context.settings.get(Setting.REQUEST_LIMIT), context.settings.get(Setting.BACKLOG_BYTES));
+            long room = context.settings.get(Setting.BACKLOG_BYTES);
             coordinator = factory.open(context.random.nextLong(), room, this::send);
             coordinator.tick(context.now());
         }
@@ -92,7 +94,13 @@ public final class Coordination {
         } else {
             context.count(
                     request.getCoordinate().hasCommit() ? Counter.COORDINATED_COMMITS : Counter.COORDINATED_STEPS);
-            engage(factory).serve(request, reply);
+            Coordinator coordinator = engage(factory);
+            Refusal refusal = admission.judge(request.getCoordinate(), coordinator);
+            if (refusal == null) {
+                coordinator.serve(request, reply);
+            } else {
+                reply.accept(context.refuse(refusal));
+            }
         }
     }
 
@@ -104,15 +112,10 @@ public final class Coordination {
                 again == null ? () -> reply(connection, response, null) : () -> serve(connection, again));
     }
 
-    /** The memory that the coordinator's work takes. */
-    public long heldBytes() {
+    /** Null until it has had work in this generation. */
+    public @Nullable Coordinator coordinator() {
         Run current = current();
-        return current == null ? 0 : current.coordinator.heldBytes();
-    }
-
-    public boolean hasRoom() {
-        Run current = current();
-        return current == null || current.coordinator.hasRoom();
+        return current == null ? null : current.coordinator;
     }
 
     /** A step that a recovery cuts short never ends. */
@@ -143,9 +146,8 @@ public final class Coordination {
         int delay = request.getTimestamp() == 0 && !order.getWaited() && order.getTicket() == 0 ? startDelay(order) : 0;
         return delay == 0
                 ? null
-                : Response.newBuilder()
-                        .setCode(Code.OVERLOADED)
-                        .setDetail("a node asks new transactions to wait " + delay + " ms")
+                : context.refuse(new Refusal(
+                                Reason.START_DELAY, "a node asks new transactions to wait " + delay + " ms"))
                         .setCoordinated(Coordinated.newBuilder().setStartDelayMillis(delay));
     }
 

@@ -1,14 +1,14 @@
 package io.lhstore.core.routing;
 
+import io.lhstore.core.admission.Claim;
 import io.lhstore.core.replica.Replica;
-import io.lhstore.core.runtime.Call;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A call, with where it came from and where it has got to. */
-final class RoutedCall implements Call {
+final class RoutedCall extends Claim {
     enum Source {
         CLIENT,
         PEER,
@@ -23,7 +23,6 @@ final class RoutedCall implements Call {
 
     final Source source;
     final long arrivedAt;
-    private final Request request;
     private final Router router;
     final Consumer<Response.Builder> answer;
     private boolean answered;
@@ -47,16 +46,11 @@ final class RoutedCall implements Call {
     boolean takenBack;
 
     RoutedCall(Request request, Source source, long now, Router router, Consumer<Response.Builder> answer) {
-        this.request = request;
+        super(request);
         this.source = source;
         this.arrivedAt = now;
         this.router = router;
         this.answer = answer;
-    }
-
-    @Override
-    public Request request() {
-        return request;
     }
 
     @Override
@@ -70,7 +64,7 @@ final class RoutedCall implements Call {
             return;
         }
         if (response.getCode() == Response.Code.PREVIEW) {
-            answer.accept(response.setId(request.getId()));
+            answer.accept(response.setId(request().getId()));
         } else {
             answered = true;
             router.finish(this, response);

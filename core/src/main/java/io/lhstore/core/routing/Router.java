@@ -1,5 +1,6 @@
 package io.lhstore.core.routing;
 
+import io.lhstore.core.admission.Admission;
 import io.lhstore.core.oracle.Relay;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;

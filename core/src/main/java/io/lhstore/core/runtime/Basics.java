@@ -4,9 +4,11 @@ import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Counters;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.request.Refusal;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.wire.Lineage;
+import io.lhstore.protocol.wire.Response;
 import java.util.random.RandomGenerator;
 
 /** What any part of a node may know. A part that takes only this can neither send nor touch the disk. */
@@ -57,6 +59,12 @@ public sealed class Basics permits PeerContext {
 
     public Period every(Setting millis) {
         return new Period(clock, settings.get(millis));
+    }
+
+    /** Counts the refusal, and gives the answer that tells of it. */
+    public Response.Builder refuse(Refusal refusal) {
+        counters.increment(refusal.reason());
+        return refusal.toResponse();
     }
 
     public void count(Counter counter) {

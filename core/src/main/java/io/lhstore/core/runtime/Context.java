@@ -13,10 +13,8 @@ public final class Context extends PeerContext {
     public final DiskWatch disk;
 
     public final HotRows hotRows;
-    public final SmallLocks smallLocks;
 
     public final SharedLog log;
-    public final Reserve reserve;
     public final SharedRows rows;
     public final SharedSpill spill;
 
@@ -32,13 +30,10 @@ public final class Context extends PeerContext {
         super(settings, environment);
 
         hotRows = new HotRows(clock);
-        smallLocks = new SmallLocks(settings);
 
         disk = new DiskWatch(environment, clock, settings);
         Environment watched = environment.with(disk);
         log = new SharedLog(watched, settings, clock, counters);
-        reserve = new Reserve(
-                settings.get(Setting.DISK_RESERVE_BYTES), disk, log, environment.rows(), this::backlogBytes);
         spill = new SharedSpill(
                 environment, counters, settings.get(Setting.DISK_RESERVE_BYTES), settings.get(Setting.TAIL_DISK_BYTES));
         rows = new SharedRows(watched, log, layout, settings.get(Setting.BATCH_BYTES), counters);

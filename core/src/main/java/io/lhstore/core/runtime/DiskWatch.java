@@ -121,7 +121,7 @@ public final class DiskWatch implements Workers {
     }
 
     /** A full disk counts as such until it has an eighth more than the reserve, so that it does not flicker. */
-    void observeFreeSpace(long bytes) {
+    public void observeFreeSpace(long bytes) {
         full = bytes - (full ? reserveBytes / 8 : 0) < reserveBytes;
         tight = bytes / TIGHT_RESERVES < reserveBytes;
     }

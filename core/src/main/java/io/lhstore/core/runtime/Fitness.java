@@ -36,12 +36,6 @@ public final class Fitness {
         return !isFull(node) && !context.peers.isGone(node) && !(node == context.self() && context.disk.isStuck());
     }
 
-    public boolean holdsDeletionsBack(int node) {
-        return node == context.self()
-                ? context.reserve.holdsDeletionsBack()
-                : context.peers.holdsDeletionsBack(node, context.now());
-    }
-
     public boolean isFull(int node) {
         return node == context.self() ? context.disk.isFull() : context.peers.isFull(node, context.now());
     }

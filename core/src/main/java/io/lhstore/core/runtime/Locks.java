@@ -2,19 +2,13 @@ package io.lhstore.core.runtime;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.lhstore.core.settings.Setting;
-import io.lhstore.core.settings.Settings;
-import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Command;
+import io.lhstore.protocol.wire.Request;
 
 /** What locks take of the heap. */
 public final class Locks {
     /** A lock's command, byte strings and place in its bucket's map, and on a leader its cell. */
-    private static final int OVERHEAD_BYTES = 320;
-
-    /** Locks also hold the primary's key, and a stand-in for the primary is one more. */
-    private static final long ONE_TRANSACTION_BYTES =
-            Limits.TRANSACTION_BYTES * 9 / 8 + (Limits.TRANSACTION_KEYS + 1L) * OVERHEAD_BYTES;
+    public static final int OVERHEAD_BYTES = 320;
 
     private Locks() {}
 
@@ -25,14 +19,12 @@ public final class Locks {
                 + lock.getValue().size();
     }
 
-    /** What a node lets its oldest transaction have. */
-    public static long roomForOne(Settings settings) {
-        return Math.max(settings.get(Setting.LOCK_BYTES), ONE_TRANSACTION_BYTES);
-    }
-
-    /** The same, with a little for all else. */
-    public static long room(Settings settings) {
-        return roomForOne(settings) + settings.get(Setting.LOCK_BYTES) / 8;
+    /** Of the lock that this prewrite would take. */
+    public static int bytesOf(Request prewrite) {
+        return OVERHEAD_BYTES
+                + prewrite.getKey().size()
+                + prewrite.getPrewrite().getPrimary().size()
+                + prewrite.getPrewrite().getValue().size();
     }
 
     /**

@@ -7,6 +7,8 @@ import io.lhstore.core.settings.Counters;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.request.Refusal;
+import io.lhstore.protocol.request.Refusal.Reason;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Member;
@@ -168,11 +170,10 @@ public final class Outbox {
                 yield null;
             }
             case REFUSE -> {
-                counters.increment(Counter.OVERLOAD_REFUSALS);
-                yield Response.newBuilder()
+                counters.increment(Reason.ANSWERS);
+                yield new Refusal(Reason.ANSWERS, "too many large answers wait to be sent")
+                        .toResponse()
                         .setId(answer.getId())
-                        .setCode(Response.Code.OVERLOADED)
-                        .setDetail("too many large answers wait to be sent")
                         .build();
             }
         };

@@ -16,29 +16,6 @@ public final class Peers {
     /** How long a flag of a frame counts for, unless a later frame repeats it. */
     private static final long FLAG_MILLIS = 300;
 
-    /**
-     * Whose locks a node has memory for, by their starts. 0 stands for no such bound.
-     *
-     * @param favoured transactions up to this one go on, and the others wait
-     * @param cutoff all that are not favoured wait, and those after this one give up their locks
-     */
-    public record LockRule(long favoured, long cutoff) {
-        public static final LockRule OPEN = new LockRule(0, 0);
-
-        public boolean admits(long start) {
-            return start <= favoured || equals(OPEN);
-        }
-
-        /** Whether one that is not admitted may have {@link SmallLocks}. A node that is full favours nobody. */
-        public boolean admitsSmall(long start) {
-            return favoured != 0 && !turnsBack(start);
-        }
-
-        public boolean turnsBack(long start) {
-            return cutoff != 0 && start > cutoff;
-        }
-    }
-
     /** Any frame ends a peer's silence. */
     private enum State {
         PRESENT,
@@ -69,7 +46,6 @@ public final class Peers {
 
     private final Int2ObjectMap<Peer> peers = new Int2ObjectOpenHashMap<>();
     private final IntSet full = new IntOpenHashSet();
-    private final Int2ObjectMap<LockRule> lockRules = new Int2ObjectOpenHashMap<>();
     private long oldestView;
 
     /** No live node routes under an older table than this. */
@@ -95,25 +71,11 @@ public final class Peers {
             boolean returning = frame.getStrained() && (peer.state == State.ENDED || peer.state == State.RETURNING);
             peer.enter(frame.getLeaving() ? State.LEAVING : returning ? State.RETURNING : State.PRESENT, now);
         }
-        noteLocks(node, new LockRule(frame.getLockFavoured(), frame.getLockCutoff()));
         if (frame.getDiskFull()) {
             full.add(node);
         } else {
             full.remove(node);
         }
-    }
-
-    /** Also of this node itself. */
-    public void noteLocks(int node, LockRule rule) {
-        if (rule.equals(LockRule.OPEN)) {
-            lockRules.remove(node);
-        } else {
-            lockRules.put(node, rule);
-        }
-    }
-
-    public LockRule lockRule(int node) {
-        return lockRules.getOrDefault(node, LockRule.OPEN);
     }
 
     public long heardAt(int node) {
@@ -177,19 +139,19 @@ public final class Peers {
     }
 
     public boolean anyFull() {
-        return !full.isEmpty() || !lockRules.isEmpty();
+        return !full.isEmpty();
     }
 
     public boolean isFull(int node, long now) {
         return full.contains(node) && now - heardAt(node) < MEMORY_MILLIS;
     }
 
-    /** As that node's {@link Reserve#holdsDeletionsBack}. */
-    boolean holdsDeletionsBack(int node, long now) {
+    /** Whether deletions have taken their share of its disk's reserve. */
+    public boolean holdsDeletionsBack(int node, long now) {
         return isFull(node, now) && peer(node).deletionsWait;
     }
 
-    /** As that node's {@link Reserve#isAtFloor}. */
+    /** Whether its disk has no room for a replica to catch up. */
     public boolean isAtFloor(int node, long now) {
         return isFull(node, now) && peer(node).diskAtFloor;
     }

@@ -35,11 +35,9 @@ public enum Counter {
     TIMESTAMP_REQUESTS,
     /** Ticks in which the node asked clients to hold back new transactions. */
     START_DELAY_TICKS,
-    OVERLOAD_REFUSALS,
     ANSWERS_HELD,
     /** Ticks in which wide scans and loads had used up their share of the time, and yielded to transactions. */
     BULK_YIELD_TICKS,
-    DISK_FULL_REFUSALS,
     DISK_STALLS,
     ELECTIONS_WON,
     LEADER_TRANSFERS,

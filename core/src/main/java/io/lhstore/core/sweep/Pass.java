@@ -1,15 +1,15 @@
 package io.lhstore.core.sweep;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.admission.BulkQueue;
+import io.lhstore.core.admission.TimeShare;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Period;
-import io.lhstore.core.runtime.TimeShare;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.core.txn.BucketServices;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.request.SweepStep;
@@ -39,7 +39,7 @@ final class Pass {
 
     private final Context context;
     private final Replicas replicas;
-    private final BucketServices buckets;
+    private final BulkQueue bulk;
     private final Consumer<SweepStep> coordinator;
     private final SweepReport.Builder report;
     private final TimeShare share = new TimeShare();
@@ -62,14 +62,14 @@ final class Pass {
     private long steppedAt;
     private long lapsedLease;
 
-    Pass(Context context, Replicas replicas, BucketServices buckets, Consumer<SweepStep> coordinator, ClusterJob job) {
-        this(context, replicas, buckets, coordinator, job, false);
+    Pass(Context context, Replicas replicas, BulkQueue bulk, Consumer<SweepStep> coordinator, ClusterJob job) {
+        this(context, replicas, bulk, coordinator, job, false);
     }
 
     private Pass(
             Context context,
             Replicas replicas,
-            BucketServices buckets,
+            BulkQueue bulk,
             Consumer<SweepStep> coordinator,
             ClusterJob job,
             boolean isLap) {
@@ -77,7 +77,7 @@ final class Pass {
         this.isLap = isLap;
         this.context = context;
         this.replicas = replicas;
-        this.buckets = buckets;
+        this.bulk = bulk;
         this.coordinator = coordinator;
         plan = job.getSweep();
         report = SweepReport.newBuilder()
@@ -118,7 +118,7 @@ final class Pass {
 
     void tick(double percent, int startDelayMillis) {
         this.startDelayMillis = startDelayMillis;
-        share.tick(buckets.isYielding(), stepping, percent);
+        share.tick(bulk.isYielding(), stepping, percent);
         goRound();
         if (lap != null) {
             // The pass itself is waiting, so this takes no more than its share.
@@ -145,7 +145,7 @@ final class Pass {
             lap = new Pass(
                     context,
                     replicas,
-                    buckets,
+                    bulk,
                     coordinator,
                     ClusterJob.newBuilder().setSweep(again).build(),
                     true);
@@ -288,12 +288,12 @@ final class Pass {
 
         @Override
         public int mostKeys() {
-            return Math.min(mostKeys, buckets.isYielding() ? MOST_KEYS_WHILE_YIELDING : MOST_KEYS);
+            return Math.min(mostKeys, bulk.isYielding() ? MOST_KEYS_WHILE_YIELDING : MOST_KEYS);
         }
 
         @Override
         public void sending(int requests) {
-            buckets.discount(requests);
+            bulk.discount(requests);
         }
 
         @Override

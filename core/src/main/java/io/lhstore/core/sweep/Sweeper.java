@@ -1,11 +1,10 @@
 package io.lhstore.core.sweep;
 
+import io.lhstore.core.admission.Admission;
 import io.lhstore.core.replica.Replicas;
-import io.lhstore.core.routing.Admission;
 import io.lhstore.core.routing.Coordination;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.core.txn.BucketServices;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -22,22 +21,15 @@ public final class Sweeper {
     private final Replicas replicas;
     private final Coordination coordination;
     private final Admission admission;
-    private final BucketServices buckets;
     private Map<Name, Pass> passes = new LinkedHashMap<>();
     private long version;
     private long generation;
 
-    public Sweeper(
-            Context context,
-            Replicas replicas,
-            Coordination coordination,
-            Admission admission,
-            BucketServices buckets) {
+    public Sweeper(Context context, Replicas replicas, Coordination coordination, Admission admission) {
         this.context = context;
         this.replicas = replicas;
         this.coordination = coordination;
         this.admission = admission;
-        this.buckets = buckets;
     }
 
     public void tick() {
@@ -69,7 +61,8 @@ public final class Sweeper {
                         job.getSweep().getTimestamp(),
                         job.getSweep().getCountAt() != 0);
                 Pass known = before.remove(name);
-                Pass pass = known != null ? known : new Pass(context, replicas, buckets, coordination::sweep, job);
+                Pass pass =
+                        known != null ? known : new Pass(context, replicas, admission.bulk, coordination::sweep, job);
                 pass.follow(job.getSweep());
                 passes.put(name, pass);
             }

@@ -1,6 +1,7 @@
 package io.lhstore.core.txn;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.admission.BucketAdmission;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.bucket.BucketCommand;
 import io.lhstore.core.observe.BucketJobs;
@@ -41,9 +42,8 @@ public final class BucketService implements Service {
     private final Gets gets;
     private final Scans scans;
     private final Prewrites prewrites;
-    private final ValueRoom room;
+    private final BucketAdmission admission;
     private final Primaries primaries;
-    private final MarkerShare markers;
     private final CommitCheck commits;
     private final Restoring restoring;
     private final Loads loads;
@@ -59,6 +59,7 @@ public final class BucketService implements Service {
         context = tenure.context();
         isNoted = shared.isNoted;
         cells = new Cells(bucket, tenure, shared.writes);
+        admission = new BucketAdmission(shared.admission, tenure, cells.proposals::unappliedBytes);
         gate = new Gate(bucket, context);
         lease = new Lease(bucket, tenure, cells.proposals, shared.oracle);
         marks = new ReadMarks(shared.reads, lease);
@@ -67,14 +68,12 @@ public final class BucketService implements Service {
             cells.proposals.hurry();
         });
         gets = new Gets(tenure, cells, lease, marks);
-        scans = new Scans(tenure, cells, lease, marks, shared.bulk, bucket);
+        scans = new Scans(tenure, cells, lease, marks, shared.admission.bulk, bucket);
         restoring = new Restoring(bucket, tenure, cells, lease, shared.oracle, gate);
-        loads = new Loads(bucket, tenure, cells.proposals, restoring, jobs);
+        loads = new Loads(bucket, tenure, cells.proposals, restoring, jobs, admission);
         resolver = new Resolver(tenure, cells);
-        prewrites = new Prewrites(tenure, cells, lease, marks, jobs, resolver, gate);
-        room = shared.room;
+        prewrites = new Prewrites(tenure, cells, lease, marks, jobs, resolver, gate, admission);
         primaries = new Primaries(tenure, cells);
-        markers = new MarkerShare(tenure, cells);
         commits = new CommitCheck(tenure, shared.oracle);
         sweep = context.every(Setting.LOCK_PATIENCE_MILLIS);
     }
@@ -96,19 +95,15 @@ public final class BucketService implements Service {
         if (request.hasCommit() && commits.putsOff(call, () -> serve(call))) {
             return;
         }
-        if (request.hasCheck() && markers.refuses(call)) {
+        if (request.hasCheck() && givesUpWithoutLock(request) && admission.refusesMarker(call)) {
             return;
         }
         switch (request.getOperationCase()) {
             case GET -> gets.serve(call);
             case SCAN, CHANGES -> scans.serve(call);
             case LOAD -> loads.serve(call);
-            case ASK_ROOM -> {
-                if (prewrites.isAdmitted(call)) {
-                    room.serve(call);
-                }
-            }
-            case PREWRITE -> prewrites.serve(room.freeing(call));
+            case ASK_ROOM -> admission.askRoom(call);
+            case PREWRITE -> prewrites.serve(call);
             case COMMIT -> {
                 if (request.getCommit().getSecondary()) {
                     commitSecondary(call);
@@ -132,6 +127,15 @@ public final class BucketService implements Service {
             case TURN -> cells.turns.serve(cells.obtain(request.getKey()), call);
             default -> throw new IllegalArgumentException("not for a bucket: " + request.getOperationCase());
         }
+    }
+
+    private boolean givesUpWithoutLock(Request request) {
+        if (request.getCheck().getAbort() != Request.Check.Abort.ALWAYS
+                || request.getCheck().getRecovering()) {
+            return false;
+        }
+        Cell cell = cells.find(request.getKey());
+        return cell == null || !cell.isLockedBy(request.getTimestamp());
     }
 
     private void serveAfterSync(Call call) {
@@ -244,10 +248,20 @@ public final class BucketService implements Service {
         acknowledge(call, cell == null ? Batch.PAST : cell.lastBatch);
     }
 
+    /**
+     * A marker that ends no lock is left out where there may be no room for it. That goes for any long key, unless its
+     * prewrite may be waiting for the disk. A late lock then expires, as if the rollback were lost.
+     */
     private void rollBack(Call call) {
-        room.free(call.request());
+        long start = call.request().getTimestamp();
+        admission.withdraw(call.request());
         Cell cell = cells.obtain(call.request().getKey());
-        acknowledge(call, cells.rollBack(cell, call.request().getTimestamp(), false));
+        if (cell.isLockedBy(start) || ((!Cells.isLong(cell.key) || cell.isPinned()) && admission.admitsSpareMarker())) {
+            acknowledge(call, cells.rollBack(cell, start, false));
+        } else {
+            cells.tidy(cell);
+            acknowledge(call, cell.lastBatch);
+        }
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.lhstore.core.txn;
 
+import io.lhstore.core.admission.Admission;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.observe.Dispatcher;
 import io.lhstore.core.oracle.OracleWatch;
@@ -20,36 +21,20 @@ public final class BucketServices {
 
     final OracleWatch oracle;
     final Dispatcher dispatcher;
-    final BulkQueue bulk;
-    final ValueRoom room;
+    final Admission admission;
 
     /** Whether a recovery would know of this snapshot. If not, it will after the log's next sync. */
     final LongPredicate isNoted;
 
-    public BucketServices(Context context, OracleWatch oracle, Dispatcher dispatcher, LongPredicate isNoted) {
+    public BucketServices(
+            Context context, Admission admission, OracleWatch oracle, Dispatcher dispatcher, LongPredicate isNoted) {
         this.isNoted = isNoted;
         this.dispatcher = dispatcher;
         int slots = context.settings.getInt(Setting.RECENT_WRITE_SLOTS);
         writes = new KeyBounds(slots);
         reads = new KeyBounds(slots);
         this.oracle = oracle;
-        bulk = new BulkQueue(context);
-        room = new ValueRoom(context);
-    }
-
-    public void tick() {
-        bulk.tick();
-        room.tick();
-    }
-
-    /** Whether transactions run here, so that bulk work keeps to its share of the time. */
-    public boolean isYielding() {
-        return bulk.isYielding();
-    }
-
-    /** So many reads or prewrites are bulk work themselves, and no reason to yield. */
-    public void discount(int requests) {
-        bulk.discount(requests);
+        this.admission = admission;
     }
 
     public Service open(Bucket bucket, Tenure tenure) {

@@ -1,6 +1,7 @@
 package io.lhstore.core.txn;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.admission.BucketAdmission;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.observe.BucketJobs;
@@ -8,9 +9,7 @@ import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Locks;
-import io.lhstore.core.runtime.Peers;
 import io.lhstore.core.settings.Counter;
-import io.lhstore.core.settings.Setting;
 import io.lhstore.core.txn.view.Batch;
 import io.lhstore.core.txn.view.Cell;
 import io.lhstore.core.txn.view.Cells;
@@ -39,7 +38,6 @@ final class Prewrites {
     /** Far more than a step of a sweep may take. */
     private static final long LONGEST_STEP = Timestamps.ofMillis(300_000);
 
-    private final Tenure tenure;
     private final Context context;
     private final Cells cells;
     private final Lease lease;
@@ -47,24 +45,32 @@ final class Prewrites {
     private final Resolver resolver;
     private final BucketJobs jobs;
     private final Gate gate;
-    private final long unappliedLimit;
+    private final BucketAdmission admission;
 
-    Prewrites(Tenure tenure, Cells cells, Lease lease, ReadMarks marks, BucketJobs jobs, Resolver resolver, Gate gate) {
-        this.tenure = tenure;
+    Prewrites(
+            Tenure tenure,
+            Cells cells,
+            Lease lease,
+            ReadMarks marks,
+            BucketJobs jobs,
+            Resolver resolver,
+            Gate gate,
+            BucketAdmission admission) {
         this.cells = cells;
         this.lease = lease;
         this.marks = marks;
         this.resolver = resolver;
         this.jobs = jobs;
         this.gate = gate;
+        this.admission = admission;
         context = tenure.context();
-        unappliedLimit = context.settings.get(Setting.BACKLOG_BYTES) / 2;
     }
 
-    void serve(Call call) {
+    void serve(Call asked) {
         context.count(Counter.PREWRITES);
-        context.hotRows.writes().count(call.request().getKey());
-        if (!isAdmitted(call)) {
+        context.hotRows.writes().count(asked.request().getKey());
+        Call call = admission.admitPrewrite(asked);
+        if (call == null) {
             return;
         }
         Cell cell = cells.obtain(call.request().getKey());
@@ -88,57 +94,6 @@ final class Prewrites {
         if (cell.lock == null) {
             cells.tidy(cell);
         }
-    }
-
-    /** Of a prewrite, or a request for its room. If false, the call has been answered. */
-    boolean isAdmitted(Call call) {
-        if (cells.proposals.unappliedBytes() > unappliedLimit || tenure.isOutrunningReplica()) {
-            context.count(Counter.OVERLOAD_REFUSALS);
-            call.reply(Code.OVERLOADED, "the bucket's replicas are not keeping up");
-            return false;
-        }
-        if (context.peers.anyFull() || context.disk.isFull()) {
-            // A deletion may use a share of the reserve, since that is how room is made.
-            boolean isLarge = call.request().hasAskRoom();
-            boolean isPut = isLarge || call.request().getPrewrite().hasValue();
-            boolean needsFullNode = !tenure.hasRoom();
-            long start = call.request().getTimestamp();
-            boolean isSmall = false;
-            for (int voter : tenure.voters()) {
-                if (needsFullNode && isPut && context.fitness.isFull(voter)) {
-                    context.count(Counter.DISK_FULL_REFUSALS);
-                    call.reply(Code.DISK_FULL, "the disk of node " + voter + " is full: free space or add nodes");
-                    return false;
-                }
-                if (needsFullNode && context.fitness.holdsDeletionsBack(voter) && tenure.isKeepingUp(voter)) {
-                    context.count(Counter.DISK_FULL_REFUSALS);
-                    call.reply(
-                            Code.DISK_FULL,
-                            "the disk of node " + voter + " is full: earlier deletions are being freed");
-                    return false;
-                }
-                Peers.LockRule rule = context.peers.lockRule(voter);
-                if (!rule.admits(start) && tenure.isKeepingUp(voter)) {
-                    isSmall = !isLarge && rule.admitsSmall(start) && (isSmall || takeSmall(call.request()));
-                    if (!isSmall) {
-                        refuseForMemory(call, voter, rule);
-                        return false;
-                    }
-                }
-            }
-        }
-        return true;
-    }
-
-    private boolean takeSmall(Request request) {
-        int bytes = Locks.bytesOf(lockFor(request).build());
-        return context.smallLocks.take(request.getTimestamp(), bytes, context.now());
-    }
-
-    private void refuseForMemory(Call call, int node, Peers.LockRule rule) {
-        context.count(Counter.OVERLOAD_REFUSALS);
-        boolean yields = rule.turnsBack(call.request().getTimestamp());
-        call.reply(yields ? Code.CONFLICT : Code.OVERLOADED, "node " + node + " has no memory for more locks");
     }
 
     private void attempt(Call call, Cell cell, boolean rowsAgree) {

@@ -3,6 +3,7 @@ package io.lhstore.core.txn;
 import static io.lhstore.protocol.ScanFilters.scanOf;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.admission.BulkQueue;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;

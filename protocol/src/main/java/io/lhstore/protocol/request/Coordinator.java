@@ -13,12 +13,9 @@ import java.util.function.Consumer;
  * depends on the other. All calls are on the node's thread.
  */
 public interface Coordinator {
-    /** It takes no more work while it holds this many keys or bytes. */
-    record Room(long keys, long bytes) {}
-
     interface Factory {
-        /** The {@code node} takes its requests, as it would any client's. */
-        Coordinator open(long seed, Room room, Consumer<Request> node);
+        /** The {@code node} takes its requests, as it would any client's. Beyond {@code roomBytes} it leaves values out of reads. */
+        Coordinator open(long seed, long roomBytes, Consumer<Request> node);
     }
 
     static ByteString keyOf(KeyName name) {
@@ -32,8 +29,8 @@ public interface Coordinator {
     /** The memory that the requests in its hands take. */
     long heldBytes();
 
-    /** Whether it would take another commit. */
-    boolean hasRoom();
+    /** How many keys they have. */
+    long heldKeys();
 
     /** Answers a valid request once, without its id.  */
     void serve(Request request, Consumer<Response.Builder> answer);

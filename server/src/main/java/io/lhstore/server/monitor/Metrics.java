@@ -1,6 +1,8 @@
 package io.lhstore.server.monitor;
 
 import io.lhstore.core.io.Workers.Lane;
+import io.lhstore.core.settings.Counters;
+import io.lhstore.protocol.request.Refusal.Reason;
 import io.lhstore.protocol.wire.Condition;
 import io.lhstore.protocol.wire.Holdup;
 import io.lhstore.protocol.wire.Impairment;
@@ -19,6 +21,7 @@ import io.prometheus.metrics.model.snapshots.Unit;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -80,7 +83,9 @@ public final class Metrics {
     MetricSnapshots snapshot(Readings readings) {
         NodeInfo node = readings.node();
         Map<String, Number> figures = new TreeMap<>(readings.figures());
-        node.getCountersMap().forEach((name, count) -> figures.put(name + COUNTER_SUFFIX, count));
+        Map<String, Long> counters = new HashMap<>(node.getCountersMap());
+        MetricSnapshot refusals = takeRefusals(counters, figures);
+        counters.forEach((name, count) -> figures.put(name + COUNTER_SUFFIX, count));
         figures.put("healthy", readings.problems().isEmpty() ? 1 : 0);
         figures.put("replicas", node.getReplicaCount());
         figures.put("replicas_unproven", readings.unproven());
@@ -105,7 +110,7 @@ public final class Metrics {
                 .metricSnapshot(turns.collect())
                 .metricSnapshot(work.collect())
                 .metricSnapshot(requests.collect());
-        all.metricSnapshot(holdups(node.getCondition()));
+        all.metricSnapshot(holdups(node.getCondition())).metricSnapshot(refusals);
         List<ObserverLoad> observers = node.getCondition().getObserversList();
         all.metricSnapshot(byObserver("backlog", "Pending notifications.", observers, ObserverLoad::getBacklog));
         all.metricSnapshot(byObserver(
@@ -117,6 +122,23 @@ public final class Metrics {
                 byObserver("failing_keys", "Keys whose last run failed.", observers, ObserverLoad::getFailing));
         figures.forEach((name, value) -> all.metricSnapshot(single(PREFIX + name, value.doubleValue())));
         return all.build();
+    }
+
+    /** Takes the node's counts and its network's out of the maps, and joins them in one metric. */
+    private static MetricSnapshot takeRefusals(Map<String, Long> counters, Map<String, Number> figures) {
+        CounterSnapshot.Builder counter =
+                CounterSnapshot.builder().name(PREFIX + "refusals").help("Requests for which there was no room.");
+        for (Reason reason : Reason.values()) {
+            String name = Counters.nameOf(reason);
+            counter.dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
+                    .labels(Labels.of("reason", reason.label()))
+                    .value(counters.getOrDefault(name, 0L)
+                            + figures.getOrDefault(name, 0).doubleValue())
+                    .build());
+            counters.remove(name);
+            figures.remove(name);
+        }
+        return counter.build();
     }
 
     private static MetricSnapshot holdups(Condition condition) {

@@ -1,5 +1,7 @@
 package io.lhstore.server.net;
 
+import io.lhstore.protocol.request.Refusal;
+import io.lhstore.protocol.request.Refusal.Reason;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -235,7 +237,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         String reason = network.whyFull();
         Frame.Builder refusals = Frame.newBuilder();
         for (Request request : frame.getRequestsList()) {
-            refusals.addResponses(overloaded(request.getId(), reason));
+            refusals.addResponses(traffic.refuse(request.getId(), new Refusal(Reason.CONNECTIONS, reason)));
         }
         send(refusals.build());
         refuse(reason);
@@ -296,14 +298,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (traffic.coordinatorRoom.getAndUpdate(room -> room >= bytes ? room - bytes : room) >= bytes) {
             return false;
         }
-        send(Frame.newBuilder()
-                .addResponses(overloaded(id, "the node has no room to coordinate so large a commit just now"))
-                .build());
+        Refusal refusal =
+                new Refusal(Reason.COORDINATOR, "the node has no room to coordinate so large a commit just now");
+        send(Frame.newBuilder().addResponses(traffic.refuse(id, refusal)).build());
         return true;
-    }
-
-    private static Response.Builder overloaded(long id, String reason) {
-        return Response.newBuilder().setId(id).setCode(Response.Code.OVERLOADED).setDetail(reason);
     }
 
     @Override

@@ -1,5 +1,9 @@
 package io.lhstore.server.net;
 
+import io.lhstore.core.settings.Counters;
+import io.lhstore.protocol.request.Refusal;
+import io.lhstore.protocol.wire.Response;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -26,6 +30,7 @@ final class Traffic {
     final LongAdder queuedForClients = new LongAdder();
     long framesDropped;
     private long connectionsRefused;
+    private final Map<String, Long> refusals = new HashMap<>();
     private int warnings;
 
     Traffic(long bufferBytes) {
@@ -40,18 +45,26 @@ final class Traffic {
         }
     }
 
+    /** Counts a refusal that the node never sees, and gives the answer that tells of it. */
+    synchronized Response.Builder refuse(long id, Refusal refusal) {
+        refusals.merge(Counters.nameOf(refusal.reason()), 1L, Long::sum);
+        return refusal.toResponse().setId(id);
+    }
+
     synchronized void sweep() {
         warnings = 0;
     }
 
     synchronized Map<String, Long> metrics(long connections, long socketThreads, double flushPressure) {
-        return Map.of(
+        Map<String, Long> figures = new HashMap<>(Map.of(
                 "connections", connections,
                 "socket_threads", socketThreads,
                 "flush_pressure_percent", Math.round(100 * flushPressure),
                 "connections_refused_total", connectionsRefused,
                 "frames_dropped_total", framesDropped,
                 "network_queued_bytes", queuedForPeers.sum() + queuedForClients.sum(),
-                "network_unfinished_bytes", unfinishedBytes.get() + longFrameBytes.get());
+                "network_unfinished_bytes", unfinishedBytes.get() + longFrameBytes.get()));
+        figures.putAll(refusals);
+        return figures;
     }
 }

@@ -5,6 +5,8 @@ import static io.lhstore.simulator.world.World.SECOND;
 
 import io.lhstore.client.Statistics;
 import io.lhstore.core.settings.Counter;
+import io.lhstore.core.settings.Counters;
+import io.lhstore.protocol.request.Refusal.Reason;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member.Role;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** Measures a cluster and its generators, from its making to {@link #end}. */
@@ -90,15 +93,20 @@ final class Round {
             return new Reading(
                     host.busyMicros(),
                     count(host, Counter.FRAMES_SENT),
-                    count(host, Counter.OVERLOAD_REFUSALS),
+                    Stream.of(Reason.values())
+                            .filter(reason -> reason != Reason.START_DELAY)
+                            .mapToLong(reason -> count(host, Counters.nameOf(reason)))
+                            .sum(),
                     count(host, Counter.LEADER_TRANSFERS),
                     count(host, Counter.ELECTIONS_WON));
         }
 
         private static long count(Host host, Counter counter) {
-            return host.isUp()
-                    ? host.inspect().getCountersOrDefault(counter.name().toLowerCase(Locale.ROOT), 0)
-                    : 0;
+            return count(host, counter.name().toLowerCase(Locale.ROOT));
+        }
+
+        private static long count(Host host, String name) {
+            return host.isUp() ? host.inspect().getCountersOrDefault(name, 0) : 0;
         }
     }
 

@@ -50,15 +50,15 @@ public final class EngineCoordinator implements Coordinator {
 
     private final Engine engine;
     private final SweepSteps sweepSteps;
-    private final Room room;
+    private final long roomBytes;
     private long heldKeys;
     private long heldBytes;
 
     /** The futures would swallow it, and a node must not go on after one. */
     private @Nullable Throwable bug;
 
-    public EngineCoordinator(long seed, Room room, Consumer<Request> node) {
-        this.room = room;
+    public EngineCoordinator(long seed, long roomBytes, Consumer<Request> node) {
+        this.roomBytes = roomBytes;
         engine = new Engine(new KnownCluster(List.of(NODE)), Options.DEFAULT, seed, new Transport() {
             @Override
             public void send(String address, Frame frame) {
@@ -99,25 +99,14 @@ public final class EngineCoordinator implements Coordinator {
     }
 
     @Override
-    public boolean hasRoom() {
-        return hasRoom(1);
-    }
-
-    private boolean hasRoom(int share) {
-        return heldKeys * share <= room.keys() && heldBytes * share <= room.bytes();
+    public long heldKeys() {
+        return heldKeys;
     }
 
     @Override
     @SuppressWarnings("FutureReturnValueIgnored")
     public void serve(Request request, Consumer<Response.Builder> answer) {
-
         Coordinate order = request.getCoordinate();
-        // Reads wait for locks, so they must leave room for the commits that end those.
-        int share = order.hasRead() || order.hasPage() || order.hasAskRoom() ? 2 : 1;
-        if (!hasRoom(share)) {
-            answer.accept(refusal(Code.OVERLOADED, "the node has no room to coordinate more"));
-            return;
-        }
         int keys = 1
                 + order.getRead().getKeysCount()
                 + order.getRead().getTurnsCount()
@@ -229,7 +218,7 @@ public final class EngineCoordinator implements Coordinator {
 
         private @Nullable StoreException keep(int index, Response response) {
             int size = response.getValue().size();
-            boolean fits = --missing == 0 || (bytes + size <= Limits.FRAME_TARGET_BYTES && heldBytes <= room.bytes());
+            boolean fits = --missing == 0 || (bytes + size <= Limits.FRAME_TARGET_BYTES && heldBytes <= roomBytes);
             Coordinated.Found.Builder one = Coordinated.Found.newBuilder().setContended(response.getContended());
             if (response.hasValue() && fits) {
                 one.setValue(response.getValue());

@@ -1,13 +1,13 @@
 package io.lhstore.core.txn.restore;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.admission.BucketAdmission;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.bucket.BucketCommand;
 import io.lhstore.core.observe.BucketJobs;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
-import io.lhstore.core.settings.Setting;
 import io.lhstore.core.txn.view.Batch;
 import io.lhstore.core.txn.view.Proposals;
 import io.lhstore.protocol.Keys;
@@ -30,15 +30,21 @@ import java.util.Map;
  */
 public final class Loads {
     private final Bucket bucket;
-    private final Tenure tenure;
+    private final BucketAdmission admission;
     private final Context context;
     private final Proposals proposals;
     private final Restoring restoring;
     private final BucketJobs jobs;
 
-    public Loads(Bucket bucket, Tenure tenure, Proposals proposals, Restoring restoring, BucketJobs jobs) {
+    public Loads(
+            Bucket bucket,
+            Tenure tenure,
+            Proposals proposals,
+            Restoring restoring,
+            BucketJobs jobs,
+            BucketAdmission admission) {
         this.bucket = bucket;
-        this.tenure = tenure;
+        this.admission = admission;
         this.proposals = proposals;
         this.restoring = restoring;
         this.jobs = jobs;
@@ -49,7 +55,6 @@ public final class Loads {
         long round = call.request().getLoad().getRound();
         RestoreStep step = bucket.availability().step();
         ClusterJob job = Restorations.running(context.layout.jobs());
-        long backlogLimit = context.settings.get(Setting.BACKLOG_BYTES) / 4;
         if (round < step.getRound() || (round == step.getRound() && step.getKind() != RestoreStep.Kind.CLOSED)) {
             call.reply(Code.INVALID, "the restore that these keys belong to has ended, or has started over");
         } else if (job == null
@@ -57,12 +62,7 @@ public final class Loads {
                 || job.getRestore().getPhase() != Phase.LOADING
                 || !restoring.isIntactFor(job)) {
             call.reply(Code.RETRY, "bucket " + bucket.number() + " is not being loaded by that restore");
-        } else if (Math.max(context.backlogBytes(), proposals.unappliedBytes()) > backlogLimit
-                || tenure.isOutrunningReplica()) {
-            call.reply(Code.OVERLOADED, "node " + context.self() + " is busy writing");
-        } else if (context.disk.isFull() || !tenure.hasRoom()) {
-            call.reply(Code.DISK_FULL, "a disk is full: free space or add nodes");
-        } else {
+        } else if (!admission.refusesLoad(call)) {
             commit(call, job.getRestore());
         }
     }

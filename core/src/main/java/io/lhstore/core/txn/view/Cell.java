@@ -76,6 +76,11 @@ public final class Cell {
         return lock != null && !lock.getPrimary().equals(key);
     }
 
+    /** Whether a read of its rows is under way. */
+    public boolean isPinned() {
+        return pins != null;
+    }
+
     public boolean isLockedBy(long start) {
         return lock != null && lock.getStart() == start;
     }

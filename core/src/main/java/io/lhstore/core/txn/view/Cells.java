@@ -230,18 +230,8 @@ public final class Cells {
         return conclude(cell, command, lock.getStart(), commit, lock.hasValue() ? lock.getValue() : null, deciding);
     }
 
-    /**
-     * Leaves a marker, lock or no lock, so that a late prewrite is refused. But every put that a full disk refuses is rolled
-     * back, so there a marker that neither ends a lock nor decides is left out. So it is for a long key, since the same goes for a full memory,
-     * unless its prewrite may be waiting for the disk. A late lock then expires, as if the rollback were lost.
-     */
+    /** Leaves a marker, lock or no lock, so that a late prewrite is refused. */
     public Batch rollBack(Cell cell, long start, boolean deciding) {
-        if (!deciding
-                && !cell.isLockedBy(start)
-                && ((isLong(cell.key) && cell.pins == null) || tenure.needsFullNode())) {
-            tidy(cell);
-            return cell.lastBatch;
-        }
         long lock = cell.isLockedBy(start) ? cell.lockNumber() : 0;
         BucketCommand command = lock != 0 && isLong(cell.key)
                 ? new BucketCommand.Unlock(start, lock)

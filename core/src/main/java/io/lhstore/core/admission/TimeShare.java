@@ -1,4 +1,4 @@
-package io.lhstore.core.runtime;
+package io.lhstore.core.admission;
 
 /** Holds bulk work to a share of the time. The clock is too coarse to time a piece of it, so each tick takes a sample. */
 public final class TimeShare {

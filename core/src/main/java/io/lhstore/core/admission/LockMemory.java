@@ -1,15 +1,17 @@
-package io.lhstore.core.node;
+package io.lhstore.core.admission;
 
 import io.lhstore.core.bucket.Bucket;
-import io.lhstore.core.io.Network;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
-import io.lhstore.core.routing.Coordination;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Locks;
-import io.lhstore.core.runtime.Peers.LockRule;
 import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.wire.Request;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
 
@@ -20,12 +22,19 @@ import java.util.Arrays;
 final class LockMemory {
     private static final int LOOKS_PER_LIMIT = 32;
 
-    final LockIntake intake;
+    /** Locks also hold the primary's key, and a stand-in for the primary is one more. */
+    private static final long ONE_TRANSACTION_BYTES =
+            Limits.TRANSACTION_BYTES * 9 / 8 + (Limits.TRANSACTION_KEYS + 1L) * Locks.OVERHEAD_BYTES;
 
     private final Context context;
     private final Replicas replicas;
-    private final Coordination coordination;
-    private final Network network;
+    private final LockIntake intake;
+    private final Reserve reserve;
+    private final SmallLocks small;
+
+    /** Of the nodes that are short of this memory, this one included, as they last said. */
+    private final Int2ObjectMap<LockRule> rules = new Int2ObjectOpenHashMap<>();
+
     private final Period period;
     private final long limit;
     private final long room;
@@ -35,22 +44,55 @@ final class LockMemory {
     private long oldestBytes;
     private long unchangedSince;
 
-    LockMemory(Context context, Replicas replicas, Coordination coordination, Network network) {
+    LockMemory(Context context, Replicas replicas, LockIntake intake, Reserve reserve) {
         this.context = context;
         this.replicas = replicas;
-        this.coordination = coordination;
-        this.network = network;
-        intake = new LockIntake(context, replicas);
+        this.intake = intake;
+        this.reserve = reserve;
+        small = new SmallLocks(context.settings);
         period = context.every(Setting.HEARTBEAT_MILLIS);
         patienceMillis = context.settings.get(Setting.WAIT_MILLIS) / 2;
         limit = context.settings.get(Setting.LOCK_BYTES);
-        room = Locks.room(context.settings);
+        room = room(context.settings);
     }
 
-    void review() {
-        if (!period.isDue() && context.log.appendedBytes() - appendedAtLast < limit / LOOKS_PER_LIMIT) {
-            return;
+    /** What a node lets its oldest transaction have. */
+    private static long roomForOne(Settings settings) {
+        return Math.max(settings.get(Setting.LOCK_BYTES), ONE_TRANSACTION_BYTES);
+    }
+
+    /** The same, with a little for all else. */
+    static long room(Settings settings) {
+        return roomForOne(settings) + settings.get(Setting.LOCK_BYTES) / 8;
+    }
+
+    boolean isShortAnywhere() {
+        return !rules.isEmpty();
+    }
+
+    LockRule ruleOf(int node) {
+        return rules.getOrDefault(node, LockRule.OPEN);
+    }
+
+    void note(int node, LockRule rule) {
+        if (rule.equals(LockRule.OPEN)) {
+            rules.remove(node);
+        } else {
+            rules.put(node, rule);
         }
+    }
+
+    /** Whether the prewrite may go out of turn. If so, it has been counted. */
+    boolean takeSmall(Request prewrite) {
+        return small.take(prewrite.getTimestamp(), Locks.bytesOf(prewrite), context.now());
+    }
+
+    boolean isDue() {
+        return period.isDue() || context.log.appendedBytes() - appendedAtLast >= limit / LOOKS_PER_LIMIT;
+    }
+
+    /** Returns the bytes that are free, which may be negative. */
+    long review(long coordinatedBytes) {
         appendedAtLast = context.log.appendedBytes();
         replicas.limitTails();
         long lockBytes = 0;
@@ -59,19 +101,19 @@ final class LockMemory {
                 lockBytes += bucket.lockBytes() + replica.raft().unappliedBytes();
             }
         }
-        context.reserve.observeLocks(lockBytes);
-        long held = lockBytes + intake.reservedBytes() + context.unsentLockBytes + coordination.heldBytes();
+        reserve.observeLocks(lockBytes);
+        long held = lockBytes + intake.reservedBytes() + context.unsentLockBytes + coordinatedBytes;
         intake.review(lockBytes, held);
         long free = room - held;
-        network.admitCommits(coordination.hasRoom() ? free : 0);
         boolean isRoomy = lockBytes <= limit / 2 && free >= 0;
-        if (isRoomy && context.smallLocks.isEmpty()) {
-            context.peers.noteLocks(context.self(), LockRule.OPEN);
-            return;
+        if (isRoomy && small.isEmpty()) {
+            note(context.self(), LockRule.OPEN);
+            return free;
         }
         Long2LongOpenHashMap bytesByStart = bytesByStart();
-        context.smallLocks.keepOnly(bytesByStart.keySet(), context.now());
-        context.peers.noteLocks(context.self(), isRoomy ? LockRule.OPEN : rule(bytesByStart, lockBytes, free < 0));
+        small.keepOnly(bytesByStart.keySet(), context.now());
+        note(context.self(), isRoomy ? LockRule.OPEN : rule(bytesByStart, lockBytes, free < 0));
+        return free;
     }
 
     /**
@@ -110,7 +152,7 @@ final class LockMemory {
         if (!standsStill) {
             return new LockRule(favoured, Long.MAX_VALUE);
         }
-        return own > Locks.roomForOne(context.settings) ? new LockRule(0, oldest - 1) : new LockRule(favoured, oldest);
+        return own > roomForOne(context.settings) ? new LockRule(0, oldest - 1) : new LockRule(favoured, oldest);
     }
 
     private Long2LongOpenHashMap bytesByStart() {

@@ -1,4 +1,4 @@
-package io.lhstore.core.routing;
+package io.lhstore.core.admission;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package io.lhstore.core.runtime;
+package io.lhstore.core.admission;
 
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
@@ -10,7 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  * The share of the memory for locks that this node's leaders give out of turn, so that small transactions pass large
  * ones. A prewrite does not tell its transaction's size, so each transaction gets the same few bytes.
  */
-public final class SmallLocks {
+final class SmallLocks {
     /** A node also holds what its buckets' other leaders give, and all of it should fit in the eighth that is spare. */
     private static final int SHARES_PER_LIMIT = 32;
 
@@ -31,7 +31,7 @@ public final class SmallLocks {
     }
 
     /** Counts the lock if there is room for it. */
-    public boolean take(long start, int bytes, long now) {
+    boolean take(long start, int bytes, long now) {
         Grant earlier = byStart.get(start);
         long own = bytes + (earlier == null ? 0 : earlier.bytes());
         if (own > mostForOne || givenBytes + bytes > share) {
@@ -42,12 +42,12 @@ public final class SmallLocks {
         return true;
     }
 
-    public boolean isEmpty() {
+    boolean isEmpty() {
         return byStart.isEmpty();
     }
 
     /** Takes back what the transactions without locks were given. A recent lock may still be on its way to its bucket. */
-    public void keepOnly(LongSet lockingStarts, long now) {
+    void keepOnly(LongSet lockingStarts, long now) {
         byStart.long2ObjectEntrySet()
                 .removeIf(entry ->
                         now - entry.getValue().at() > SETTLE_MILLIS && !lockingStarts.contains(entry.getLongKey()));

@@ -1,4 +1,4 @@
-package io.lhstore.core.txn;
+package io.lhstore.core.admission;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.runtime.Call;

@@ -1,13 +1,17 @@
-package io.lhstore.core.runtime;
+package io.lhstore.core.admission;
 
 import io.lhstore.core.io.Rows;
-import java.util.function.LongSupplier;
+import io.lhstore.core.replica.SnapshotRoom;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.DiskWatch;
+import io.lhstore.core.runtime.SharedLog;
+import io.lhstore.core.settings.Setting;
 
 /**
  * Shares out the room that a full disk has left, so that enough stays for the flushes and compactions that free space.
  * Work is limited by what it has taken itself, so room that another program took stops nothing for good.
  */
-public final class Reserve {
+public final class Reserve implements SnapshotRoom {
     /** Until it is freed, a deletion takes up to twice its bytes in the log: a version, a note, and a tombstone for each. */
     private static final int FREE_PER_DELETED = 4;
 
@@ -16,11 +20,11 @@ public final class Reserve {
 
     private static final int FREE_PER_MARKED = 4;
 
+    private final Context context;
     private final long reserveBytes;
     private final DiskWatch disk;
     private final SharedLog log;
     private final Rows rows;
-    private final LongSupplier backlogBytes;
     private long freeBytes = -1;
     private long lockBytes;
 
@@ -38,12 +42,12 @@ public final class Reserve {
     private long roomAt;
     private long freedAt;
 
-    Reserve(long reserveBytes, DiskWatch disk, SharedLog log, Rows rows, LongSupplier backlogBytes) {
-        this.reserveBytes = reserveBytes;
-        this.disk = disk;
-        this.log = log;
+    Reserve(Context context, Rows rows) {
+        this.context = context;
         this.rows = rows;
-        this.backlogBytes = backlogBytes;
+        reserveBytes = context.settings.get(Setting.DISK_RESERVE_BYTES);
+        disk = context.disk;
+        log = context.log;
     }
 
     public void observeFreeSpace(long bytes) {
@@ -56,7 +60,7 @@ public final class Reserve {
             roomAt = measuredAt;
         }
         freeBytes = bytes;
-        unwrittenBytes = backlogBytes.getAsLong();
+        unwrittenBytes = context.backlogBytes();
         owedBytes = unwrittenBytes + lockBytes;
         isReplayUnmeasured = log.isReplaying();
         review();
@@ -66,7 +70,7 @@ public final class Reserve {
     }
 
     /** Large transactions can take the whole reserve between two measurements, so this comes after every few of their locks. */
-    public void observeLocks(long bytes) {
+    void observeLocks(long bytes) {
         lockBytes = bytes;
         review();
     }
@@ -80,7 +84,7 @@ public final class Reserve {
      * What is logged is written again as rows, and a lock once more in each checkpoint. None of that can be refused later,
      * so the disk is full already if it would take over half of the reserve.
      */
-    public void review() {
+    private void review() {
         disk.observeFreeSpace(freeBytes - Math.max(0, aheadBytes() - reserveBytes / 2));
     }
 
@@ -89,14 +93,16 @@ public final class Reserve {
         return owedBytes + 2 * unmeasured + lockBytes;
     }
 
-    /** Whether so many bytes can be logged, and written again as rows, before the disk is full. */
+    @Override
     public boolean canSpare(long bytes) {
         return freeBytes - aheadBytes() - reserveBytes >= 2 * bytes;
     }
 
-    /** Whether deletions have taken their share, and more must wait until that is won back. */
-    public boolean holdsDeletionsBack() {
-        return disk.isFull() && log.appendedBytes() - freedAt > freeBytes / FREE_PER_DELETED;
+    /** Whether deletions have taken their share on that node, and more must wait until that is won back. */
+    boolean holdsDeletionsBack(int node) {
+        return node == context.self()
+                ? disk.isFull() && log.appendedBytes() - freedAt > freeBytes / FREE_PER_DELETED
+                : context.peers.holdsDeletionsBack(node, context.now());
     }
 
     /** Whether commit markers may take so many bytes in all, since the disk last had room. */
@@ -109,7 +115,14 @@ public final class Reserve {
         return !hasRoomFor(0);
     }
 
-    /** Whether a replica that catches up may take so many bytes. */
+    /** Snapshots can take the whole reserve between two measurements. */
+    @Override
+    public boolean hasRoomForNextPart() {
+        review();
+        return !isAtFloor();
+    }
+
+    @Override
     public boolean hasRoomFor(long bytes) {
         long free = freeBytes - unwrittenBytes - 2 * (log.appendedBytes() - measuredAt) - lockBytes;
         long taken = log.appendedBytes() - roomAt;

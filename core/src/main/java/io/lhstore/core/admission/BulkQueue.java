@@ -1,9 +1,8 @@
-package io.lhstore.core.txn;
+package io.lhstore.core.admission;
 
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
-import io.lhstore.core.runtime.TimeShare;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import java.util.ArrayDeque;
@@ -16,7 +15,7 @@ import java.util.function.Function;
  * flushes and clean-up need too, and while transactions run only one, for a share of the time. That share is its
  * own, so nothing starves.
  */
-final class BulkQueue {
+public final class BulkQueue {
     private static final int IDLE_SLOTS = 2;
     private static final int WINDOW_MILLIS = 500;
 
@@ -39,12 +38,12 @@ final class BulkQueue {
     }
 
     /** The node's thread is held up for as long as it takes to send a page, so pages shrink while transactions run. */
-    int pageBytes() {
+    public int pageBytes() {
         return context.settings.getInt(Setting.BATCH_BYTES) / (isYielding() ? 4 : 1);
     }
 
     /** Does nothing if the call has been answered by its turn. */
-    <T> void run(Call call, Function<Rows, T> work, Consumer<T> done) {
+    public <T> void run(Call call, Function<Rows, T> work, Consumer<T> done) {
         while (!waiting.isEmpty() && waiting.element().call.isAnswered()) {
             waiting.remove();
         }
@@ -61,7 +60,8 @@ final class BulkQueue {
         };
     }
 
-    void discount(int requests) {
+    /** So many reads or prewrites are bulk work themselves, and no reason to yield. */
+    public void discount(int requests) {
         ownRequests += requests;
     }
 
@@ -83,7 +83,8 @@ final class BulkQueue {
         }
     }
 
-    boolean isYielding() {
+    /** Whether transactions run here, so that bulk work keeps to its share of the time. */
+    public boolean isYielding() {
         long elapsed = context.now() - windowStart;
         if (elapsed >= WINDOW_MILLIS) {
             long operations =

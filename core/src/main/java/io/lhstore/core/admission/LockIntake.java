@@ -1,10 +1,9 @@
-package io.lhstore.core.node;
+package io.lhstore.core.admission;
 
 import io.lhstore.core.replica.Machine;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
-import io.lhstore.core.runtime.Locks;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.RaftMessage;
@@ -19,9 +18,10 @@ import java.util.TreeMap;
  * <p>A bucket that has no quorum without this node is never put off for good, since the locks that fill the memory may
  * be waiting for a primary in it. One such bucket at a time may go beyond the limit.
  */
-final class LockIntake {
+public final class LockIntake {
     private final Context context;
     private final Replicas replicas;
+    private final Reserve reserve;
     private final long limit;
     private final long most;
     private final long forgetMillis;
@@ -40,11 +40,12 @@ final class LockIntake {
     /** The one bucket that catches up while the memory is crowded, if any. */
     private int goesOn;
 
-    LockIntake(Context context, Replicas replicas) {
+    LockIntake(Context context, Replicas replicas, Reserve reserve) {
         this.context = context;
         this.replicas = replicas;
+        this.reserve = reserve;
         limit = context.settings.get(Setting.LOCK_BYTES);
-        most = Locks.room(context.settings) + limit / 4;
+        most = LockMemory.room(context.settings) + limit / 4;
         forgetMillis = context.settings.get(Setting.WAIT_MILLIS);
     }
 
@@ -70,7 +71,7 @@ final class LockIntake {
         });
     }
 
-    boolean putsOff(RaftMessage message) {
+    public boolean putsOff(RaftMessage message) {
         boolean behind = message.getEntriesCount() > 0
                 && message.getCommit() > message.getIndex() + message.getEntriesCount()
                 && Groups.isBucket(message.getGroup());
@@ -81,7 +82,7 @@ final class LockIntake {
     }
 
     /** A few locks, or a few beside it, never keep a snapshot out. */
-    void receive(int from, SnapshotPart part) {
+    public void receive(int from, SnapshotPart part) {
         int group = part.getGroup();
         long offered = part.getLockBytes();
         if (offered > limit / 4) {
@@ -91,7 +92,7 @@ final class LockIntake {
                 return;
             }
         }
-        replicas.receive(from, part, context.disk.isFull());
+        replicas.receive(from, part, reserve);
         Replica replica = offered > 0 ? replicas.find(group) : null;
         if (replica != null && replica.isInstalling()) {
             heldBytes += offered - reserved.getOrDefault(group, 0L);

@@ -1,0 +1,72 @@
+package io.lhstore.core.admission;
+
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.request.Refusal;
+import io.lhstore.protocol.request.Refusal.Reason;
+import org.jspecify.annotations.Nullable;
+
+/** Bounds the requests in progress on a node, and their bytes. */
+@SuppressWarnings("EnumOrdinal") // The array never leaves this class, and every request is counted in it.
+final class RequestRoom {
+    /** Prewrites up to this size may pass the backlog, by one part in so many of its limit. */
+    private static final int SHORT_PREWRITE_BYTES = 4 << 10;
+
+    private static final int PASSING_PARTS = 16;
+
+    private final Context context;
+    private final long requestLimit;
+    private final long byteLimit;
+    private final long[] bytesByPriority = new long[Priority.values().length];
+    private long requests;
+    private long passedBytes;
+
+    RequestRoom(Context context) {
+        this.context = context;
+        requestLimit = context.settings.get(Setting.REQUEST_LIMIT);
+        byteLimit = context.settings.get(Setting.BACKLOG_BYTES);
+    }
+
+    /** Counts the claim until it is given back, even if it is refused. */
+    @Nullable
+    Refusal take(Claim claim) {
+        Priority priority = claim.priority;
+        long before = bytesByPriority[priority.ordinal()];
+        bytesByPriority[priority.ordinal()] += claim.bytes;
+        requests++;
+        if (priority == Priority.LOCK
+                ? !admitsLock(claim.bytes, before)
+                : claim.bytes > 0 && exceeds(before, byteLimit, priority.bytePercent)) {
+            return overloaded(Reason.BACKLOG);
+        }
+        return exceeds(Math.max(requests, context.rows.unfinishedReads()), requestLimit, priority.requestPercent)
+                ? overloaded(Reason.REQUESTS)
+                : null;
+    }
+
+    void giveBack(Claim claim) {
+        requests--;
+        bytesByPriority[claim.priority.ordinal()] -= claim.bytes;
+    }
+
+    /** No share is below the whole limit, and the first test keeps a huge one from overflowing. */
+    private static boolean exceeds(long used, long limit, int percent) {
+        return used > limit && used * 100 > limit * percent;
+    }
+
+    /** A large transaction has a thousand prewrites waiting for any room that comes free, and a small one has one. */
+    private boolean admitsLock(int bytes, long inProgressBytes) {
+        if (inProgressBytes + context.backlogBytes() <= byteLimit) {
+            passedBytes = 0;
+            return true;
+        } else if (bytes > SHORT_PREWRITE_BYTES || passedBytes > byteLimit / PASSING_PARTS) {
+            return false;
+        }
+        passedBytes += bytes + Claim.SHORT_REQUEST_BYTES;
+        return true;
+    }
+
+    private Refusal overloaded(Reason reason) {
+        return new Refusal(reason, "node " + context.self() + " is overloaded");
+    }
+}
