@@ -51,11 +51,15 @@ public final class Keys {
     }
 
     public static long position(ByteString key) {
-        long position = 0;
-        for (int i = 0; i < POSITION_BYTES; i++) {
-            position = position << 8 | (key.byteAt(i) & 0xff);
+        return longAt(key, 0);
+    }
+
+    static long longAt(ByteString key, int offset) {
+        long number = 0;
+        for (int i = 0; i < Long.BYTES; i++) {
+            number = number << 8 | (key.byteAt(offset + i) & 0xff);
         }
-        return position;
+        return number;
     }
 
     public static long hash(ByteString key) {
@@ -76,7 +80,7 @@ public final class Keys {
 
     /** Whether {@link #encode} gives these bytes for some row and column within the limits, or {@link Notices} does. */
     public static boolean isValid(ByteString key) {
-        if (Notices.isInternal(key)) {
+        if (KeyKind.of(key).isInternal()) {
             return Notices.isValid(key);
         }
         if (key.size() < HEADER_BYTES) {

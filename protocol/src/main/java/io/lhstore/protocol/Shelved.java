@@ -14,10 +14,6 @@ import java.nio.ByteBuffer;
 public record Shelved(ByteString notice, long since, long last, long serial) {
     private static final int SUFFIX_BYTES = 3 * Long.BYTES;
 
-    public static boolean is(ByteString key) {
-        return Notices.isInternal(key) && Notices.kind(key) == Notices.SHELVED;
-    }
-
     public static Shelved of(ByteString key) {
         int end = key.size() - SUFFIX_BYTES;
         ByteBuffer suffix = key.substring(end).asReadOnlyByteBuffer();

@@ -3,11 +3,10 @@ package io.lhstore.protocol;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.NullMarked;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The {@linkplain Notices internal keys} by which a bucket knows what a sweep has committed in it. They are only ever
- * deleted, so clean-up takes them as it takes any deletion. From feature level 4.
+ * The {@linkplain KeyKind internal keys} by which a bucket knows what a sweep has committed in it. They are only ever
+ * deleted, so clean-up takes them as it takes any deletion.
  */
 @NullMarked
 public final class SweepMarks {
@@ -22,29 +21,21 @@ public final class SweepMarks {
                 .putLong(pass)
                 .putLong(keys)
                 .putLong(start);
-        return Notices.encode(position, Notices.TALLY, "", ByteString.copyFrom(rest.flip()));
+        return Notices.encode(position, KeyKind.TALLY, "", ByteString.copyFrom(rest.flip()));
     }
 
-    /** The job stands in place of a start, so two transactions that notify of one key conflict. */
+    /** A {@link KeyKind#BACKFILL}. */
     public static ByteString trigger(String observer, ByteString key, long job) {
         return Notices.trigger(observer, key, -job);
     }
 
-    public static boolean isTally(ByteString key) {
-        return Notices.isInternal(key) && Notices.kind(key) == Notices.TALLY;
-    }
-
     /** The job whose tally or trigger that is, or 0 for any other key. */
     public static long job(ByteString key) {
-        if (!Notices.isInternal(key)) {
-            return 0;
-        }
-        return Notices.isTrigger(key) ? Math.max(0, -fromEnd(key, 1)) : isTally(key) ? fromEnd(key, 4) : 0;
-    }
-
-    /** The user's key if that is a backfill's trigger, or null. */
-    public static @Nullable ByteString backfilled(ByteString key) {
-        return job(key) != 0 && Notices.isTrigger(key) ? Notices.subject(key) : null;
+        return switch (KeyKind.of(key)) {
+            case BACKFILL -> -fromEnd(key, 1);
+            case TALLY -> fromEnd(key, 4);
+            default -> 0;
+        };
     }
 
     public static long pass(ByteString tally) {
@@ -56,6 +47,6 @@ public final class SweepMarks {
     }
 
     private static long fromEnd(ByteString key, int numbers) {
-        return Keys.position(key.substring(key.size() - numbers * Long.BYTES));
+        return Keys.longAt(key, key.size() - numbers * Long.BYTES);
     }
 }

@@ -4,9 +4,8 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.Key;
 import io.lhstore.client.driver.ValueCodec;
 import io.lhstore.core.io.RowChange.Version;
-import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.ReservedRows;
 import io.lhstore.storage.Rescue;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,7 +31,7 @@ public final class RescuedKeys {
 
             @Override
             public void read(Version version) throws IOException {
-                if (!Notices.isInternal(version.key()) && !ReservedRows.isStandIn(version.key())) {
+                if (KeyKind.of(version.key()) == KeyKind.USER) {
                     newest = Math.max(newest, version.commit());
                     writer.write(Key.decode(version.key()), ValueCodec.unpack(Objects.requireNonNull(version.value())));
                 }

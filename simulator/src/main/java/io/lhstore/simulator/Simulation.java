@@ -3,7 +3,7 @@ package io.lhstore.simulator;
 import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 
-import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
@@ -157,7 +157,10 @@ public final class Simulation {
             sweeping.ifPresent(Sweeping::awaitEnd);
             auditLosses(workload, observing);
             losses.orElseThrow()
-                    .check(restorer, key -> sweeping.isPresent() && (Sweeping.owns(key) || Notices.isInternal(key)));
+                    .check(
+                            restorer,
+                            key -> sweeping.isPresent()
+                                    && (Sweeping.owns(key) || KeyKind.of(key).isInternal()));
             cluster.hosts().forEach(Host::retire);
             return;
         }

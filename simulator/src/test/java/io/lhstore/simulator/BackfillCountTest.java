@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.SweepMarks;
 import io.lhstore.protocol.Timestamps;
@@ -31,7 +32,7 @@ class BackfillCountTest extends SweepScript {
         store("old", key);
         Set<ByteString> tallies = new HashSet<>();
         cluster.watchRows(change -> {
-            if (change instanceof RowChange.Version version && SweepMarks.isTally(version.key())) {
+            if (change instanceof RowChange.Version version && KeyKind.of(version.key()) == KeyKind.TALLY) {
                 tallies.add(version.key());
             }
         });

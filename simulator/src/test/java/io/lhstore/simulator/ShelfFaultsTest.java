@@ -11,12 +11,12 @@ import io.lhstore.client.engine.Writes;
 import io.lhstore.client.engine.observe.Backlogs;
 import io.lhstore.client.engine.observe.Feed;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.ReservedRows;
-import io.lhstore.protocol.Shelved;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -120,7 +120,7 @@ class ShelfFaultsTest extends Script {
         BucketBacklog page = BucketBacklog.newBuilder()
                 .setResume(Keys.startOf(Keys.position(all.getFirst())))
                 .build();
-        while (!Shelved.is(page.getResume())) {
+        while (KeyKind.of(page.getResume()) != KeyKind.SHELVED) {
             ByteString from = page.getResume();
             page = await(on(someone, () -> Backlogs.page(someone.engine, from, snapshot)));
             listed.addAll(page.getNoticesList());
@@ -792,7 +792,7 @@ class ShelfFaultsTest extends Script {
                             .thenCompose(values -> txn.start().thenCompose(start -> {
                                 Writes writes = new Writes();
                                 writes.delete(notice);
-                                if (Notices.isPage(notice)) {
+                                if (KeyKind.of(notice) == KeyKind.PAGE) {
                                     values.getFirst().stream()
                                             .flatMap(page ->
                                                     Backlogs.noticesIn(

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.runtime.Messages;
 import io.lhstore.protocol.Groups;
-import io.lhstore.protocol.SweepMarks;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Command;
@@ -74,7 +74,7 @@ class StarvedSweepTest extends SweepScript {
                         .flatMap(entry ->
                                 Messages.parse(Commands.parser(), entry.getCommand()).getCommandsList().stream())
                         .anyMatch(command -> command.getKind() == Command.Kind.LOCK
-                                && SweepMarks.isTally(command.getKey())
+                                && KeyKind.of(command.getKey()) == KeyKind.TALLY
                                 && !command.getPrimary().isEmpty()
                                 && !command.getPrimary().equals(command.getKey()));
     }

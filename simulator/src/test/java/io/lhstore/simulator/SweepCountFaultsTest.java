@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -46,10 +47,11 @@ class SweepCountFaultsTest extends SweepScript {
         cluster.watchRows(change -> {
             if (change instanceof RowChange.Version version && version.commit() > written) {
                 ByteString key = version.key();
-                if (Notices.isInternal(key)
-                        ? Notices.isTrigger(key)
+                if (KeyKind.of(key).isInternal()
+                        ? KeyKind.of(key).notifies()
                         : key.toStringUtf8().contains("site")) {
-                    commits.computeIfAbsent(Notices.isInternal(key) ? Notices.subject(key) : key, _ -> new HashSet<>())
+                    commits.computeIfAbsent(
+                                    KeyKind.of(key).isInternal() ? Notices.subject(key) : key, _ -> new HashSet<>())
                             .add(version.commit());
                 }
             }

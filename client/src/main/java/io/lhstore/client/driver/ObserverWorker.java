@@ -7,6 +7,7 @@ import io.lhstore.client.Transaction;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.observe.Backlogs;
 import io.lhstore.client.engine.observe.Feed;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Notices;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
@@ -98,7 +99,7 @@ final class ObserverWorker implements Observers.Worker {
 
         void begin() {
             try {
-                if (!Notices.isPage(notice) && !strays.mayRun(subject(notice))) {
+                if (KeyKind.of(notice) != KeyKind.PAGE && !strays.mayRun(subject(notice))) {
                     throw new UnavailableException("its earlier runs passed their deadline, and have not returned");
                 }
                 Threads.RUNS.execute(handOver);
@@ -125,7 +126,7 @@ final class ObserverWorker implements Observers.Worker {
             Transaction open = attempt;
             if (open != null) {
                 open.rollback();
-                if (!Notices.isPage(notice)) {
+                if (KeyKind.of(notice) != KeyKind.PAGE) {
                     strays.add(subject(notice));
                     returned.thenRun(() -> strays.remove(subject(notice)));
                 }
@@ -154,7 +155,7 @@ final class ObserverWorker implements Observers.Worker {
                 throw new CancellationException();
             }
             Key own = Key.decode(notice);
-            if (Notices.isPage(notice)) {
+            if (KeyKind.of(notice) == KeyKind.PAGE) {
                 // A large backlog waits on the disk. It comes back as triggers, which find the keys wherever they are.
                 tx.get(own)
                         .ifPresent(page ->

@@ -8,7 +8,6 @@ import io.lhstore.client.StoreException;
 import io.lhstore.client.engine.calls.Batch;
 import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.protocol.ReservedRows;
-import io.lhstore.protocol.SweepMarks;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
@@ -94,7 +93,7 @@ public final class Commit {
             // It waits at the node of its last put, which in hash order would be the same for all.
             Collections.rotate(commit.writes, commit.scattered());
         }
-        Collections.swap(commit.writes, 0, commit.choosePrimary());
+        Collections.swap(commit.writes, 0, commit.choosePrimary(writes.primary()));
         if (needsStandIn(commit.writes)) {
             commit.writes.add(0, Map.entry(ReservedRows.standIn(start), Optional.empty()));
         }
@@ -120,15 +119,15 @@ public final class Commit {
         return Calls.request(primary, start).setCheck(Request.Check.newBuilder().setAbort(Request.Check.Abort.ALWAYS));
     }
 
-    /** A sweep's tally or else a contended key, since the primary is unlocked first. Otherwise the shortest, since every lock names it. */
-    private int choosePrimary() {
+    /** Unless one is named, a contended key, since the primary is unlocked first. Otherwise the shortest, since every lock names it. */
+    private int choosePrimary(@Nullable ByteString named) {
         // Keys are in hash order, so the first of many would put every large transaction's primary in the same buckets.
         int first = writes.size() > UNACKNOWLEDGED_KEYS ? scattered() : 0;
         int shortest = first;
         int contended = -1;
         for (int step = 0; step < writes.size(); step++) {
             int i = (first + step) % writes.size();
-            if (SweepMarks.isTally(key(i))) {
+            if (key(i).equals(named)) {
                 return i;
             }
             if (contended < 0 && turns.ticketFor(key(i)) != 0) {

@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.StoreException;
 import io.lhstore.client.engine.calls.Call;
 import io.lhstore.client.engine.calls.Calls;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
-import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
@@ -75,7 +75,7 @@ public final class Turns {
             return false;
         }
         List<ByteString> own =
-                keys.stream().filter(key -> !Notices.isInternal(key)).toList();
+                keys.stream().filter(key -> !KeyKind.of(key).isInternal()).toList();
         if (own.stream().mapToLong(ByteString::size).sum() > allowanceBytes) {
             allowanceBytes *= 4;
             return false;

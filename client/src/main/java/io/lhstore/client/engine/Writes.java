@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction's buffered writes, by encoded key. They belong to the caller's thread until it commits them. A write
@@ -18,6 +19,7 @@ import java.util.function.UnaryOperator;
 public final class Writes {
     private final NavigableMap<ByteString, Optional<ByteString>> values = new TreeMap<>(Keys.ORDER);
     private long bytes;
+    private @Nullable ByteString primary;
 
     public void put(ByteString key, ByteString value) {
         LimitExceededException.check("a value", value.size(), Limits.VALUE_BYTES, "bytes");
@@ -27,6 +29,12 @@ public final class Writes {
 
     public void delete(ByteString key) {
         write(key, Optional.empty());
+    }
+
+    /** Deletes the key, and has the transaction decided there. */
+    public void deleteAsPrimary(ByteString key) {
+        delete(key);
+        primary = key;
     }
 
     /** Writes what the key once had, in the form that is stored. */
@@ -42,6 +50,11 @@ public final class Writes {
     /** In key order. An empty value is a deletion. */
     public NavigableMap<ByteString, Optional<ByteString>> view() {
         return Collections.unmodifiableNavigableMap(values);
+    }
+
+    @Nullable
+    ByteString primary() {
+        return primary;
     }
 
     long bytes() {

@@ -3,12 +3,11 @@ package io.lhstore.core.bucket;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.runtime.SharedRows;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.Shelved;
-import io.lhstore.protocol.SweepMarks;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.wire.NoticeList;
 import io.lhstore.protocol.wire.ObserverDefinition;
@@ -160,13 +159,13 @@ public final class Pending implements BucketListener {
     /** Whether a commit of this key would notify an observer, or end a run. */
     public boolean concerns(ByteString key) {
         return observers.getObserversCount() > 0
-                && (Notices.isInternal(key)
+                && (KeyKind.of(key).isInternal()
                         || observers.getObserversList().stream().anyMatch(observer -> observes(observer, key)));
     }
 
     @Override
     public void locked(ByteString key) {
-        if (Notices.isInternal(key) && !Notices.isTrigger(key) && !SweepMarks.isTally(key)) {
+        if (KeyKind.of(key).isRun()) {
             locked.add(key);
         }
     }
@@ -186,7 +185,7 @@ public final class Pending implements BucketListener {
         if (observers.getObserversCount() == 0) {
             return;
         }
-        if (!Notices.isInternal(key)) {
+        if (!KeyKind.of(key).isInternal()) {
             List<String> notified = new ArrayList<>();
             for (ObserverDefinition observer : observers.getObserversList()) {
                 if (observes(observer, key)) {
@@ -194,7 +193,7 @@ public final class Pending implements BucketListener {
                 }
             }
             changed(key, notified, commit);
-        } else if (!Notices.isTrigger(key)) {
+        } else if (!KeyKind.of(key).notifies()) {
             ran(key, start, commit);
         } else if (isDefined(Notices.observer(key))) {
             changed(Notices.subject(key), List.of(Notices.observer(key)), commit);
@@ -202,10 +201,10 @@ public final class Pending implements BucketListener {
     }
 
     private void committedBeforeDrop(ByteString key, long commit) {
-        boolean internal = Notices.isInternal(key);
+        boolean internal = KeyKind.of(key).isInternal();
         List<ShelfState.Change> drops = shelf.history().dropsAfter(commit).stream()
                 .filter(drop -> internal
-                        ? Notices.isTrigger(key)
+                        ? KeyKind.of(key).notifies()
                                 && Notices.observer(key)
                                         .equals(drop.getDefinition().getName())
                         : observes(drop.getDefinition(), key))
@@ -403,7 +402,7 @@ public final class Pending implements BucketListener {
     private boolean observes(ObserverDefinition observer, ByteString key) {
         return observer.hasColumnPrefix()
                 && Keys.columnStartsWith(key, observer.getColumnPrefix())
-                && !(shelf.isInUse() && ReservedRows.isStandIn(key));
+                && !(shelf.isInUse() && KeyKind.of(key) == KeyKind.STAND_IN);
     }
 
     /** Nothing leaves the memory here: the leader may have let a run take its lock, further on in the log. */

@@ -1,6 +1,7 @@
 package io.lhstore.core.bucket;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.SweepMarks;
@@ -42,7 +43,7 @@ public final class SweepLedgers {
         }
         SweepLedger.Builder ledger =
                 byJob.computeIfAbsent(job, _ -> SweepLedger.newBuilder().setJob(job));
-        if (SweepMarks.isTally(key)) {
+        if (KeyKind.of(key) == KeyKind.TALLY) {
             long pass = SweepMarks.pass(key);
             if (pass >= ledger.getPass()) {
                 ledger.setKeys(keys(job, pass) + SweepMarks.keys(key)).setPass(pass);

@@ -3,8 +3,8 @@ package io.lhstore.core.mend;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import io.lhstore.core.io.Span;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.Notices;
 
 /** Names damaged keys for people. */
 final class KeyText {
@@ -14,7 +14,7 @@ final class KeyText {
 
     static String of(Span span) {
         ByteString key = span.from();
-        if (span.isOneKey() && !Notices.isInternal(key) && Keys.isValid(key)) {
+        if (span.isOneKey() && !KeyKind.of(key).isInternal() && Keys.isValid(key)) {
             return "row " + quoted(Keys.row(key)) + ", column " + quoted(Keys.column(key));
         }
         return "the keys at the positions from %016x to %016x"

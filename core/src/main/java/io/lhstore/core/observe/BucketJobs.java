@@ -10,8 +10,8 @@ import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.protocol.CombinerQueues;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Notices;
-import io.lhstore.protocol.SweepMarks;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.ObserverSet;
@@ -126,10 +126,11 @@ public final class BucketJobs implements Pending.Watcher {
      */
     public boolean refuses(Call prewrite) {
         ByteString key = prewrite.request().getKey();
-        if (!Notices.isInternal(key) || SweepMarks.isTally(key)) {
+        KeyKind kind = KeyKind.of(key);
+        if (!kind.notifies() && !kind.isRun()) {
             return false;
         }
-        if (Notices.isTrigger(key)) {
+        if (kind.notifies()) {
             // It may be a backfill's, for an observer that is about to take the place of one of its name here.
             if (tenure.context().layout.observers().getBirthsOrDefault(Notices.observer(key), 0) > proposedVersion) {
                 followDefinitions();

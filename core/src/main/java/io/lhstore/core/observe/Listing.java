@@ -9,6 +9,7 @@ import io.lhstore.core.io.Rows;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Shelved;
 import io.lhstore.protocol.wire.BucketBacklog;
@@ -77,7 +78,7 @@ final class Listing {
                 ROWS,
                 tenure.context().settings.getInt(Setting.BATCH_BYTES),
                 true,
-                Shelved::is);
+                key -> KeyKind.of(key) == KeyKind.SHELVED);
         tenure.context()
                 .rows
                 .inBulk(
@@ -111,7 +112,7 @@ final class Listing {
 
     /** Between two pages, a notification may leave a row after the boundary and get one before it. */
     private ByteString boundary(ByteString resume) {
-        if (!Shelved.is(resume)) {
+        if (KeyKind.of(resume) != KeyKind.SHELVED) {
             return resume;
         }
         Shelved next = Shelved.of(resume);

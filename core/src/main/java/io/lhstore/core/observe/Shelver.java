@@ -7,6 +7,7 @@ import io.lhstore.core.bucket.Shelf;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.replica.Tenure;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
@@ -237,7 +238,7 @@ final class Shelver {
                                 Long.MAX_VALUE,
                                 Math.clamp(limit, 1, SURVEY_ROWS),
                                 Math.clamp(bytes, 1, Integer.MAX_VALUE),
-                                key -> Shelved.is(key)
+                                key -> KeyKind.of(key) == KeyKind.SHELVED
                                         && wanted.test(key)
                                         && !Shelved.of(key).isHistory()),
                         tenure.whileLasting(then));

@@ -8,9 +8,8 @@ import io.lhstore.core.replica.Machine;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.Shelved;
 import io.lhstore.protocol.wire.StrandedTransaction;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
@@ -81,8 +80,8 @@ final class CommitSearch {
 
     /** A bucket writes its shelf and its ledger by itself, at a pair of adjacent timestamps that may be anybody's. */
     private static boolean isReal(ByteString key, long start, long commit) {
-        boolean page = Notices.isInternal(key) && Notices.isPage(key) && commit == start + 1;
-        return !page && !Shelved.is(key);
+        boolean page = KeyKind.of(key) == KeyKind.PAGE && commit == start + 1;
+        return !page && KeyKind.of(key) != KeyKind.SHELVED;
     }
 
     private void close(Rows.Export export) {

@@ -72,7 +72,8 @@ public final class BucketService implements Service {
         restoring = new Restoring(bucket, tenure, cells, lease, shared.oracle, gate);
         loads = new Loads(bucket, tenure, cells.proposals, restoring, jobs, admission);
         resolver = new Resolver(tenure, cells);
-        prewrites = new Prewrites(tenure, cells, lease, marks, jobs, resolver, gate, admission);
+        prewrites = new Prewrites(
+                tenure, cells, lease, marks, new InternalLocks(context, cells, jobs), resolver, gate, admission);
         primaries = new Primaries(tenure, cells);
         commits = new CommitCheck(tenure, shared.oracle);
         sweep = context.every(Setting.LOCK_PATIENCE_MILLIS);

@@ -2,9 +2,6 @@ package io.lhstore.core.txn;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.admission.BucketAdmission;
-import io.lhstore.core.io.RowChange.Version;
-import io.lhstore.core.io.Rows;
-import io.lhstore.core.observe.BucketJobs;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
@@ -18,16 +15,13 @@ import io.lhstore.core.txn.view.Lease;
 import io.lhstore.core.txn.view.ReadMarks;
 import io.lhstore.core.txn.view.SafePoint;
 import io.lhstore.core.txn.view.Turns;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.SweepMarks;
-import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.Excused;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
-import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Takes locks. A writer never waits for another: it is refused, so there are no deadlocks. */
@@ -35,15 +29,19 @@ final class Prewrites {
     /** Locks that stay longer than they need to must not fill the memory for locks. */
     private static final int SMALL_LOCK_BYTES = 16 << 10;
 
-    /** Far more than a step of a sweep may take. */
-    private static final long LONGEST_STEP = Timestamps.ofMillis(300_000);
+    /** Whose read of the rows has just found nothing in the way. */
+    private enum Read {
+        NONE,
+        OWN,
+        HOOKS
+    }
 
     private final Context context;
     private final Cells cells;
     private final Lease lease;
     private final ReadMarks marks;
     private final Resolver resolver;
-    private final BucketJobs jobs;
+    private final LockHook hook;
     private final Gate gate;
     private final BucketAdmission admission;
 
@@ -52,7 +50,7 @@ final class Prewrites {
             Cells cells,
             Lease lease,
             ReadMarks marks,
-            BucketJobs jobs,
+            LockHook hook,
             Resolver resolver,
             Gate gate,
             BucketAdmission admission) {
@@ -60,7 +58,7 @@ final class Prewrites {
         this.lease = lease;
         this.marks = marks;
         this.resolver = resolver;
-        this.jobs = jobs;
+        this.hook = hook;
         this.gate = gate;
         this.admission = admission;
         context = tenure.context();
@@ -89,51 +87,36 @@ final class Prewrites {
 
     private void attempt(Call call, Cell cell) {
         if (!call.isAnswered()) {
-            attempt(call, cell, false);
+            attempt(call, cell, Read.NONE);
         }
         if (cell.lock == null) {
             cells.tidy(cell);
         }
     }
 
-    private void attempt(Call call, Cell cell, boolean rowsAgree) {
+    private void attempt(Call call, Cell cell, Read read) {
         Request request = call.request();
         long start = request.getTimestamp();
-        // A backfill conflicts with a write of its key as a deletion would, or a step could add to a count that is
-        // final.
-        ByteString subject = SweepMarks.backfilled(cell.key);
         if (cell.isLockedBy(start)) {
             acknowledge(call, cell.lockBatch);
         } else if (SafePoint.refuses(call, Math.max(cells.fence(), cells.oldest()), context)) {
             return;
         } else if (conflictsInMemory(cell, request)) {
             cells.want(cell);
-            cells.proposals.afterApplied(cell.lastBatch, call, () -> refuse(call));
-        } else if (subject != null && isWrittenSince(cells.find(subject), start)) {
-            refuse(call);
-        } else if (!rowsAgree
-                && (cells.mayHaveChangedSince(cell.key, start)
-                        || (subject != null && cells.mayHaveChangedSince(subject, start)))) {
+            cells.proposals.afterApplied(cell.lastBatch, call, () -> refuse(call, context));
+        } else if (read == Read.NONE && cells.mayHaveChangedSince(cell.key, start)) {
             context.count(Counter.DISK_CONFLICT_CHECKS);
-            List<Cell> pinned = subject == null ? List.of(cell) : List.of(cell, cells.obtain(subject));
-            Function<Rows, Boolean> conflicts =
-                    rows -> rows.conflicts(cell.key, start) || (subject != null && isRewritten(rows, subject, start));
-            cells.readPinned(pinned, call, conflicts, conflict -> {
+            cells.readPinned(cell, call, rows -> rows.conflicts(cell.key, start), conflict -> {
                 if (conflict) {
-                    refuse(call);
+                    refuse(call, context);
                 } else {
-                    attempt(call, cell, true);
+                    attempt(call, cell, Read.OWN);
                 }
             });
-        } else if (!jobs.refuses(call)) {
+        } else if (!KeyKind.of(cell.key).isInternal()
+                || hook.permits(call, cell, read == Read.HOOKS, () -> attempt(call, cell, Read.HOOKS))) {
             acknowledge(call, cells.lock(cell, lockFor(request)));
         }
-    }
-
-    /** A version far in the future would hold a backfill up for good. The first test spares most keys the read of a value. */
-    private static boolean isRewritten(Rows rows, ByteString key, long start) {
-        Version newest = rows.conflicts(key, start) ? rows.read(key, start + LONGEST_STEP) : null;
-        return newest != null && newest.commit() > start;
     }
 
     /** An owner that hears OK may ask for a commit timestamp, and use it unchecked. */
@@ -159,23 +142,14 @@ final class Prewrites {
                 && resolver.chases(cell)
                 && !cell.wanted
                 && cell.turns == null
-                && !cells.isObserved(cell)
+                && !cells.isCommitAwaited(cell)
                 && Locks.bytesOf(cell.lock) <= SMALL_LOCK_BYTES;
     }
 
     private static boolean conflictsInMemory(Cell cell, Request request) {
-        return isWrittenSince(cell, request.getTimestamp())
+        return cell.isWrittenSince(request.getTimestamp())
                 || Turns.excludes(cell, request.getPrewrite().getTurn())
                 || cell.outcomeOf(request.getTimestamp()) != null;
-    }
-
-    /** Or may yet be, by its lock. */
-    private static boolean isWrittenSince(@Nullable Cell cell, long start) {
-        if (cell == null) {
-            return false;
-        }
-        Cell.Outcome newest = cell.versionBelow(Long.MAX_VALUE);
-        return cell.lock != null || (newest != null && newest.commit > start);
     }
 
     private static Command.Builder lockFor(Request request) {
@@ -188,7 +162,7 @@ final class Prewrites {
         return prewrite.hasValue() ? lock.setValue(prewrite.getValue()) : lock;
     }
 
-    private void refuse(Call call) {
+    static void refuse(Call call, Context context) {
         context.count(Counter.CONFLICTS);
         context.hotRows.conflicts().count(call.request().getKey());
         call.reply(Code.CONFLICT);

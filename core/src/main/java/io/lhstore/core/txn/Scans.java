@@ -20,10 +20,9 @@ import io.lhstore.core.txn.view.Lease;
 import io.lhstore.core.txn.view.ReadMarks;
 import io.lhstore.core.txn.view.SafePoint;
 import io.lhstore.core.txn.view.Sweeping;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.ScanFilters;
 import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.Request;
@@ -144,9 +143,11 @@ public final class Scans {
     }
 
     private static boolean shows(Request.Scan scan, ByteString key) {
-        return Notices.isInternal(key)
-                ? Notices.isInternal(scan.getPrefix())
-                : !ReservedRows.isStandIn(key) && ScanFilters.accepts(scan.getFilter(), key);
+        return switch (KeyKind.of(key)) {
+            case USER -> ScanFilters.accepts(scan.getFilter(), key);
+            case STAND_IN -> false;
+            default -> KeyKind.of(scan.getPrefix()).isInternal();
+        };
     }
 
     private void read(Call call, Set<ByteString> undecided) {

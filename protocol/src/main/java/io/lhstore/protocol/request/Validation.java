@@ -1,6 +1,7 @@
 package io.lhstore.protocol.request;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.LoadPage;
@@ -158,7 +159,7 @@ public final class Validation {
             do {
                 if (!Keys.isValid(page.key()) || Keys.ORDER.compare(previous, page.key()) >= 0) {
                     return "a key of the load is malformed or out of order";
-                } else if (page.value().isEmpty() != Notices.isInternal(page.key())
+                } else if (page.value().isEmpty() != KeyKind.of(page.key()).isInternal()
                         || page.value().size() > Limits.STORED_VALUE_BYTES) {
                     return "a value of the load is malformed or too long";
                 }

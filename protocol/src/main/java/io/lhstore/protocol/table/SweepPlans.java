@@ -2,9 +2,9 @@ package io.lhstore.protocol.table;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.CombinerQueues;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
-import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJobOrBuilder;
@@ -71,8 +71,7 @@ public final class SweepPlans {
         return row.startsWith(task.getRowPrefix())
                 && key.substring(columnAt).startsWith(task.getColumnPrefix())
                 && (!CombinerQueues.includes(row) || CombinerQueues.includes(task.getRowPrefix()))
-                && !Notices.isInternal(key)
-                && !ReservedRows.isStandIn(key);
+                && KeyKind.of(key) == KeyKind.USER;
     }
 
     /** What is wrong with the task, or null. */

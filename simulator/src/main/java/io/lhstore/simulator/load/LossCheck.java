@@ -3,10 +3,9 @@ package io.lhstore.simulator.load;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.Shelved;
 import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.StrandedList;
@@ -247,7 +246,7 @@ public final class LossCheck {
 
     /** Buckets write their shelves and ledgers by themselves. */
     private static boolean isPage(ByteString key) {
-        return Shelved.is(key) || (Notices.isInternal(key) && Notices.isPage(key));
+        return KeyKind.of(key).isWrittenByBuckets();
     }
 
     /** A restore or refill is whole, but for the buckets that were lost and then opened anew. */

@@ -2,11 +2,10 @@ package io.lhstore.simulator.load;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
-import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.Shelved;
-import io.lhstore.protocol.SweepMarks;
 import io.lhstore.simulator.world.FrameText;
 import io.lhstore.simulator.world.Violation;
 import java.util.HashSet;
@@ -89,20 +88,20 @@ final class ObserverCheck {
         ByteString key = version.key();
         long start = version.start();
         long commit = version.commit();
-        if (ReservedRows.isStandIn(key) || SweepMarks.isTally(key)) {
+        if (KeyKind.of(key) == KeyKind.STAND_IN || KeyKind.of(key) == KeyKind.TALLY) {
             return;
-        } else if (!Notices.isInternal(key)) {
+        } else if (!KeyKind.of(key).isInternal()) {
             applied(Notices.notice(Observing.WATCH, key), commit).writes.add(commit);
-        } else if (Shelved.is(key)) {
+        } else if (KeyKind.of(key) == KeyKind.SHELVED) {
             Shelved row = Shelved.of(key);
             if (!row.isHistory() && version.value() == null) {
                 trails.computeIfAbsent(row.notice(), _ -> new Trail()).applied.add(new Event(row.last(), key));
             }
-        } else if (Notices.isTrigger(key)) {
+        } else if (KeyKind.of(key).notifies()) {
             applied(Notices.notice(Notices.observer(key), Notices.subject(key)), commit)
                     .triggers
                     .put(commit, start);
-        } else if (!Notices.isPage(key)) {
+        } else if (KeyKind.of(key) != KeyKind.PAGE) {
             applied(key, -commit).runs.put(start, commit);
         } else if (version.value() != null) {
             hasPages = true;

@@ -13,6 +13,7 @@ import io.lhstore.client.engine.observe.Feed;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
@@ -246,7 +247,7 @@ public final class Observing {
     }
 
     private CompletableFuture<Long> attempt(Client worker, Txn txn, ByteString notice) {
-        ByteString read = Notices.isPage(notice) ? notice : Notices.subject(notice);
+        ByteString read = KeyKind.of(notice) == KeyKind.PAGE ? notice : Notices.subject(notice);
         return txn.get(List.of(read))
                 .thenCompose(values -> txn.start()
                         .thenApply(start -> writes(notice, values.getFirst().orElse(null), start)))
@@ -258,7 +259,7 @@ public final class Observing {
         Writes writes = new Writes();
         writes.delete(notice);
         String observer = Notices.observer(notice);
-        if (Notices.isPage(notice)) {
+        if (KeyKind.of(notice) == KeyKind.PAGE) {
             for (ByteString spilled : value == null ? List.<ByteString>of() : noticesIn(value)) {
                 writes.delete(Notices.trigger(observer, Notices.subject(spilled), start));
             }

@@ -1,9 +1,8 @@
 package io.lhstore.simulator.load;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.Notices;
-import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.ScanFilters;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -27,8 +26,7 @@ record ScannedPage(Request request, Response response, long generation) {
         return key.startsWith(request.getScan().getPrefix())
                 && Keys.ORDER.compare(key, request.getKey()) >= 0
                 && (response.getResume().isEmpty() || Keys.ORDER.compare(key, response.getResume()) < 0)
-                && !Notices.isInternal(key)
-                && !ReservedRows.isStandIn(key)
+                && KeyKind.of(key) == KeyKind.USER
                 && ScanFilters.accepts(request.getScan().getFilter(), key);
     }
 }

@@ -3,7 +3,7 @@ package io.lhstore.simulator.load;
 import com.google.protobuf.ByteString;
 import io.lhstore.client.engine.observe.Backlogs;
 import io.lhstore.core.io.RowChange;
-import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.KeyKind;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -23,7 +23,7 @@ final class SpilledNotices {
                 pages.computeIfAbsent(notice, _ -> new HashSet<>()).add(last.key());
             }
         }
-        last = version != null && Notices.isInternal(version.key()) && Notices.isPage(version.key()) ? version : null;
+        last = version != null && KeyKind.of(version.key()) == KeyKind.PAGE ? version : null;
     }
 
     Set<ByteString> pagesOf(ByteString notice) {

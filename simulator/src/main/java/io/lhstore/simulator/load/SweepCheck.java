@@ -3,6 +3,7 @@ package io.lhstore.simulator.load;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.ScanFilters;
@@ -65,7 +66,7 @@ final class SweepCheck {
         }
         if (Sweeping.owns(key)) {
             versions.computeIfAbsent(key, _ -> new TreeMap<>()).put(version.commit(), version);
-        } else if (Notices.isInternal(key) && Notices.isTrigger(key)) {
+        } else if (KeyKind.of(key).notifies()) {
             triggers.computeIfAbsent(Notices.subject(key), _ -> new TreeSet<>()).add(version.commit());
         }
     }
@@ -125,7 +126,7 @@ final class SweepCheck {
     private void checkCount(ClusterJob job) {
         SweepPlan plan = job.getSweep();
         long committed = marks.keySet().stream()
-                .filter(key -> SweepMarks.isTally(key)
+                .filter(key -> KeyKind.of(key) == KeyKind.TALLY
                         && SweepMarks.job(key) == job.getId()
                         && SweepMarks.pass(key) == plan.getTimestamp())
                 .mapToLong(SweepMarks::keys)

@@ -4,7 +4,7 @@ import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.CommitMarker;
 import io.lhstore.core.io.RowChange.RollbackMarker;
 import io.lhstore.core.io.RowChange.Version;
-import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.KeyKind;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +67,8 @@ record KeyHistory(List<Version> versions, List<RollbackMarker> markers, List<Com
         kept.removeIf(version -> version.commit() < safePoint
                 && (!version.equals(oldestNeeded)
                         || (version.value() == null
-                                && (version.commit() < deletionsFrom || Notices.isInternal(version.key())))));
+                                && (version.commit() < deletionsFrom
+                                        || KeyKind.of(version.key()).isInternal()))));
         List<RollbackMarker> keptMarkers = new ArrayList<>(markers);
         keptMarkers.removeIf(marker -> marker.start() < safePoint);
         return new KeyHistory(

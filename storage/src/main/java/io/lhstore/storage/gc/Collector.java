@@ -1,6 +1,6 @@
 package io.lhstore.storage.gc;
 
-import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.storage.memory.SizeSample;
 import io.lhstore.storage.os.Disk;
@@ -92,7 +92,7 @@ public final class Collector {
                 // No read of changes gives an internal key.
                 long keptFrom = switch (note.kind()) {
                     case COMMIT -> commitsFrom;
-                    case DELETION -> Notices.isInternal(note.key()) ? floor + 1 : deletionsFrom;
+                    case DELETION -> KeyKind.of(note.key()).isInternal() ? floor + 1 : deletionsFrom;
                     case ROLLBACK -> safePoint;
                 };
                 if (note.time() >= keptFrom) {

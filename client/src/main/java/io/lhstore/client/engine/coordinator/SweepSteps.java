@@ -192,7 +192,7 @@ final class SweepSteps {
             }
             counted = !tallied ? keys : page.hasSwept() ? page.getSwept() + keys : 0;
             if (tallied && keys > 0) {
-                writes.delete(SweepMarks.tally(
+                writes.deleteAsPrimary(SweepMarks.tally(
                         Keys.position(last), step.job(), step.plan().getTimestamp(), keys, start));
                 // However the bucket splits, the next step is then in the one that has this tally.
                 resume = page.hasSwept() ? resume : last.concat(ByteString.copyFrom(new byte[1]));

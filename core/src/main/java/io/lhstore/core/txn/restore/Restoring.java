@@ -11,8 +11,8 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.txn.view.Cells;
 import io.lhstore.core.txn.view.Gate;
 import io.lhstore.core.txn.view.Lease;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Restorations;
@@ -201,8 +201,14 @@ public final class Restoring {
     private void search(ByteString from) {
         long last = bucket.range().last();
         context.rows.inBulk(
-                (Rows rows) ->
-                        rows.scan(from, ByteString.EMPTY, last, Long.MAX_VALUE, 1, 1, key -> !Notices.isInternal(key)),
+                (Rows rows) -> rows.scan(
+                        from,
+                        ByteString.EMPTY,
+                        last,
+                        Long.MAX_VALUE,
+                        1,
+                        1,
+                        key -> !KeyKind.of(key).isInternal()),
                 tenure.whileLasting((Rows.Page page) -> {
                     ByteString resume = page.resume();
                     if (!page.versions().isEmpty()) {

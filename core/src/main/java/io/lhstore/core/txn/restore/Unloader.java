@@ -9,10 +9,9 @@ import io.lhstore.core.io.Rows;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.txn.view.Proposals;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.Shelved;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -140,6 +139,6 @@ final class Unloader {
     }
 
     private static boolean holdsNotifications(ByteString key) {
-        return Shelved.is(key) || (Notices.isInternal(key) && Notices.isPage(key));
+        return KeyKind.of(key).isWrittenByBuckets();
     }
 }

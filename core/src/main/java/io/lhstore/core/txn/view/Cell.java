@@ -76,6 +76,12 @@ public final class Cell {
         return lock != null && !lock.getPrimary().equals(key);
     }
 
+    /** As far as the memory knows, or may yet be, by its lock. */
+    public boolean isWrittenSince(long start) {
+        Outcome newest = versionBelow(Long.MAX_VALUE);
+        return lock != null || (newest != null && newest.commit > start);
+    }
+
     /** Whether a read of its rows is under way. */
     public boolean isPinned() {
         return pins != null;

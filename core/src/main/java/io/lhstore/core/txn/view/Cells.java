@@ -206,7 +206,8 @@ public final class Cells {
         }
     }
 
-    public boolean isObserved(Cell cell) {
+    /** Whether somebody waits for what applying its commit will set off. */
+    public boolean isCommitAwaited(Cell cell) {
         return bucket.pending().concerns(cell.key);
     }
 
@@ -222,8 +223,7 @@ public final class Cells {
 
     private Batch commit(Cell cell, long commit, long excusal, boolean deciding) {
         Command lock = Objects.requireNonNull(cell.lock);
-        if (isObserved(cell)) {
-            // A worker waits for the notification that applying it will make.
+        if (isCommitAwaited(cell)) {
             proposals.hurry();
         }
         BucketCommand command = new BucketCommand.Commit(lock.getLock(), commit, excusal);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Availability;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.SweepMarks;
@@ -49,7 +50,7 @@ public final class Sweeping {
         long job = page.getChanges().getFilter().getJob();
         return job != 0
                 && SweepMarks.job(key) == job
-                && (SweepMarks.isTally(key) || Keys.ORDER.compare(Notices.subject(key), page.getKey()) >= 0);
+                && (KeyKind.of(key) == KeyKind.TALLY || Keys.ORDER.compare(Notices.subject(key), page.getKey()) >= 0);
     }
 
     /**
