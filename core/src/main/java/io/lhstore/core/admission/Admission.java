@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * not enough to bound its memory and its disk.
  */
 public final class Admission {
-    /** Even an idle node always has a few records on their way. */
-    private static final long IDLE_BACKLOG_BYTES = 64 << 10;
-
     public final Reserve reserve;
     public final BulkQueue bulk;
     public final LockIntake intake;
@@ -33,7 +30,6 @@ public final class Admission {
     private final Network network;
     private final long requestLimit;
     private final long backlogLimit;
-    private final long warmUpMillis;
     private final long tickMillis;
     private long tickedAt;
 
@@ -42,7 +38,6 @@ public final class Admission {
         network = environment.network();
         requestLimit = context.settings.get(Setting.REQUEST_LIMIT);
         backlogLimit = context.settings.get(Setting.BACKLOG_BYTES);
-        warmUpMillis = 3 * context.settings.get(Setting.ELECTION_MILLIS);
         tickMillis = context.settings.get(Setting.TICK_MILLIS);
         startDelay = new StartDelay(context.settings.get(Setting.QUEUE_MILLIS));
         requests = new RequestRoom(context);
@@ -126,12 +121,5 @@ public final class Admission {
 
     public int queueMillis() {
         return startDelay.standingMillis();
-    }
-
-    /** A new leader serves only once its rows are written, and slowly while its code is cold or old frames fill its sockets. */
-    public boolean isStrained() {
-        return context.now() < context.clock.resumedAt() + warmUpMillis
-                || !context.fitness.isFit(context.self())
-                || context.backlogBytes() > Math.max(backlogLimit / 16, IDLE_BACKLOG_BYTES);
     }
 }

@@ -18,6 +18,7 @@ import io.lhstore.core.routing.Coordination;
 import io.lhstore.core.routing.Directory;
 import io.lhstore.core.routing.Router;
 import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Health;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.core.sweep.Sweeper;
@@ -254,7 +255,7 @@ public final class Node {
                 .setBuckets(context.layout.buckets())
                 .setTableVersion(context.layout.version())
                 .setInvitesCoordination(coordination.invites())
-                .setStrained(admission.isStrained() || replicas.isSettling())
+                .setStrained(context.fitness.of(context.self()) != Health.SOUND)
                 .setLeaving(context.peers.isGone(context.self()));
     }
 

@@ -2,6 +2,7 @@ package io.lhstore.core.replica;
 
 import io.lhstore.core.replica.EventLog.Kind;
 import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Health;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
@@ -134,8 +135,9 @@ final class Mover {
         boolean leaving = context.peers.isGone(context.self());
         Optional<Integer> successor = replica.raft().configuration().getVotersList().stream()
                 .filter(node -> context.fitness.isFit(node) && leader.isHealthy(node))
-                .filter(node -> leaving || (wanted(placement).contains(node) && !isStrained(node)))
-                .min(Comparator.comparing(this::isStrained)
+                .filter(node ->
+                        leaving || (wanted(placement).contains(node) && context.fitness.of(node) == Health.SOUND))
+                .min(Comparator.comparing(context.fitness::of)
                         .thenComparing(node ->
                                 leaving || !node.equals(wanted(placement).getFirst()))
                         .thenComparing(node -> node != leader.heir()));
@@ -148,7 +150,7 @@ final class Mover {
     /** Slowness may be no fault at all, so a bucket that the table gives to a slow node leaves it by the table too. */
     private boolean waitsForOrders(Placement placement) {
         return Groups.isBucket(placement.getGroup())
-                && context.fitness.isOnlySlow(context.self())
+                && context.fitness.of(context.self()) == Health.SLOW
                 && (placement.getReplicas(0) == context.self()
                         || wanted(placement).getFirst() == context.self());
     }
@@ -158,11 +160,7 @@ final class Mover {
         return context.fitness.isFit(node)
                 || (Groups.isBucket(placement.getGroup())
                         && placement.getTargetCount() > 0
-                        && context.fitness.isOnlySlow(node));
-    }
-
-    private boolean isStrained(int node) {
-        return context.peers.isStrained(node, context.now());
+                        && context.fitness.of(node) == Health.SLOW);
     }
 
     /** A hand-over that failed is not tried again at once. */
@@ -198,7 +196,7 @@ final class Mover {
     /** Groups in use leave a fit node one at a time, so that the successor can say when it has enough to do. */
     private boolean isReady(int successor, Replica replica) {
         return !context.fitness.isFit(context.self())
-                || (!isStrained(successor)
+                || (!context.peers.isStrained(successor, context.now())
                         && (!replicas.isBusy(replica) || context.now() >= nextBusyHandOver.get(successor)));
     }
 

@@ -61,7 +61,6 @@ public final class Replicas {
     private final Context context;
     private final SnapshotReceiver receiver;
     private final Tails tails;
-    private final WarmUp warmUp;
     private final Period heartbeat;
     private final long backlogLimit;
 
@@ -86,7 +85,6 @@ public final class Replicas {
                 context.settings.getInt(Setting.BATCH_BYTES),
                 context.settings.get(Setting.SNAPSHOT_BYTES_PER_SECOND) / SNAPSHOT_RATES_PER_CATCH_UP);
         events = new EventLog(context::now, LoggerFactory.getLogger(Replicas.class)::info);
-        warmUp = new WarmUp(tuning);
         leases = new LeaseQuota(context.every(Setting.HEARTBEAT_MILLIS));
         fallbacks = new Fallbacks(context);
         rota = new Rota(context, this, tuning);
@@ -183,9 +181,9 @@ public final class Replicas {
                     && message.getCommit() > replica.raft().lastIndex()
                     && mover.isHome(replica.group());
             if (behind) {
-                warmUp.behind(context.now());
+                context.fitness.warmUp.behind(context.now());
             } else if (message.getKind() == RaftMessage.Kind.TAKE_OVER) {
-                warmUp.tookOver(context.now());
+                context.fitness.warmUp.tookOver(context.now());
             }
         }
     }
@@ -223,7 +221,8 @@ public final class Replicas {
             replica.tick(true);
             mover.follow(replica);
         }
-        warmUp.review(busy.size(), all.size() / context.layout.parameters().getReplicas(), context.now());
+        context.fitness.warmUp.review(
+                busy.size(), all.size() / context.layout.parameters().getReplicas(), context.now());
         receiver.tick();
         fullDisks.tick();
         confirmedTable.tick();
@@ -283,7 +282,7 @@ public final class Replicas {
 
     /** Whether more to lead would come too soon: replicas are catching up, or the code that leads is still cold. */
     public boolean isSettling() {
-        return warmUp.isSettling(context.now());
+        return context.fitness.warmUp.isSettling(context.now());
     }
 
     /** The nodes that clients should go round, though the table may not say so yet. */
@@ -375,7 +374,7 @@ public final class Replicas {
     }
 
     void tickOften(Replica replica) {
-        warmUp.served(context.now());
+        context.fitness.warmUp.served(context.now());
         busy.add(replica);
     }
 

@@ -1,5 +1,6 @@
 package io.lhstore.core.control.members;
 
+import io.lhstore.core.runtime.Health;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A member as the controller sees it: what it last reported, and its load once every ordered move has finished. */
 public final class NodeLoad {
-    public static final Comparator<NodeLoad> FITTEST_FIRST =
-            Comparator.comparing((NodeLoad host) -> !host.live).thenComparing(host -> !host.fit());
+    public static final Comparator<NodeLoad> FITTEST_FIRST = Comparator.comparing((NodeLoad host) -> !host.live)
+            .thenComparing(host -> !host.health().isFit());
 
     public final int id;
     public Member member;
@@ -31,14 +32,13 @@ public final class NodeLoad {
     /** By the word of its peers. */
     Impairment slowness = Impairment.UNIMPAIRED;
 
-    /** It is late and saturated, and leads little until it is clear whether that helps. */
-    public boolean overloaded;
+    boolean overloaded;
     /** It has been slow for so long that its replicas should be elsewhere. */
     boolean staysSlow;
     /** Its process has only just started. */
     boolean warming;
     /** It would put a hand-over off, which would hold up that bucket's split and all after it. */
-    public boolean settling;
+    boolean settling;
 
     public final Headroom headroom = new Headroom(this);
     final Absences absences;
@@ -93,22 +93,27 @@ public final class NodeLoad {
         return absences.isFlapping() ? Impairment.FLAPPING : slowness;
     }
 
-    /** Whether it should lead anything. */
-    public boolean fit() {
-        return live && impairment() == Impairment.UNIMPAIRED;
+    /** From its own word, its {@link Absences} and what {@link SlowNodes} has found. */
+    public Health health() {
+        if (!live) {
+            return Health.DOWN;
+        } else if (impairment() != Impairment.UNIMPAIRED) {
+            return Health.of(impairment());
+        }
+        return overloaded ? Health.OVERLOADED : settling ? Health.SETTLING : Health.SOUND;
+    }
+
+    /** Whether the table should give its buckets other leaders, whatever else is wrong with it. */
+    public boolean needsRelief() {
+        return live && (isSlow() || overloaded);
     }
 
     public boolean isSlow() {
         return slowness != Impairment.UNIMPAIRED;
     }
 
-    /** Whether it leads what the table gives it. A node that is only slow does. */
-    public boolean obeysTable() {
-        return live && impairment() == slowness;
-    }
-
     public boolean welcoming() {
-        return fit() && !shunned;
+        return health().isFit() && !shunned;
     }
 
     public boolean removed() {

@@ -1,6 +1,7 @@
 package io.lhstore.core.control.placement;
 
 import io.lhstore.core.control.members.NodeLoad;
+import io.lhstore.core.runtime.Health;
 import io.lhstore.protocol.wire.Placement;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,7 +36,7 @@ public final class LeaderBalancer {
 
     /** For a new leader. */
     static final Comparator<NodeLoad> LEAST_LOADED_FIRST = NodeLoad.FITTEST_FIRST
-            .thenComparing(host -> host.overloaded || host.settling)
+            .thenComparing(host -> host.health() != Health.SOUND)
             .thenComparingDouble(host -> host.headroom.pressure())
             .thenComparingDouble(host -> host.leaderShare);
 
@@ -62,13 +63,13 @@ public final class LeaderBalancer {
         for (NodeLoad giver : hosts) {
             double kept =
                     giver.isSlow() ? 0 : LEAST_SHARE / Math.max(1, ring.hosts().size());
-            if (!giver.live || !(giver.isSlow() || giver.overloaded) || giver.leaderShare <= kept) {
+            if (!giver.needsRelief() || giver.leaderShare <= kept) {
                 continue;
             }
             for (Placement placement : placer.sample(giver, EVACUATION_SAMPLE)) {
                 if (giver.leaderShare > kept && placement.getReplicas(0) == giver.id && plan.settled(placement)) {
                     plan.hosts(placement).stream()
-                            .filter(host -> host.fit() && (giver.isSlow() || hasRoom(host, placement)))
+                            .filter(host -> host.health().isFit() && (giver.isSlow() || hasRoom(host, placement)))
                             .min(LEAST_LOADED_FIRST)
                             .ifPresent(taker -> order(giver, new HandOver(placement, taker)));
                 }
@@ -77,7 +78,7 @@ public final class LeaderBalancer {
     }
 
     private static boolean hasRoom(NodeLoad taker, Placement placement) {
-        return !taker.overloaded && taker.headroom.hasRoomFor(Plan.share(placement));
+        return taker.health() != Health.OVERLOADED && taker.headroom.hasRoomFor(Plan.share(placement));
     }
 
     public void order(List<NodeLoad> live) {
@@ -126,7 +127,7 @@ public final class LeaderBalancer {
     }
 
     private boolean canHelp(NodeLoad taker, NodeLoad giver, double share) {
-        return isWilling(taker)
+        return taker.health() == Health.SOUND
                 && (taker.headroom.hasRoomFor(share) || taker.headroom.canRescue(giver.headroom, share))
                 && taker.leaderShare + share <= MOST_SHARE * meanShare;
     }
@@ -152,11 +153,7 @@ public final class LeaderBalancer {
     }
 
     private static boolean isIdle(NodeLoad taker, double share) {
-        return isWilling(taker) && taker.headroom.staysIdleWith(share);
-    }
-
-    private static boolean isWilling(NodeLoad taker) {
-        return taker.fit() && !taker.overloaded && !taker.settling;
+        return taker.health() == Health.SOUND && taker.headroom.staysIdleWith(share);
     }
 
     private boolean over(NodeLoad host) {

@@ -121,7 +121,7 @@ public final class Placer {
     /** Orders a move. The leader stays if it can, as every handover costs a stall and a forward for each client. */
     void move(Placement placement, List<NodeLoad> hosts) {
         NodeLoad leader = plan.hosts(placement).getFirst();
-        if (!leader.fit() || !hosts.contains(leader)) {
+        if (!leader.health().isFit() || !hosts.contains(leader)) {
             leader = Collections.min(hosts, LeaderBalancer.LEAST_LOADED_FIRST);
         }
         List<NodeLoad> target = NodeLoad.without(hosts, leader);

@@ -129,7 +129,8 @@ public final class Plan {
 
     /** Whether the bucket is on its way back to its preferred leader. Requests have no forward to spare until then. */
     boolean awaitsHandBack(Placement placement) {
-        return astray.get(placement.getGroup()) && hosts(placement).getFirst().fit();
+        return astray.get(placement.getGroup())
+                && hosts(placement).getFirst().health().isFit();
     }
 
     /** The first bucket from this one on that has too few or too many replicas and no move to mend that, or -1. */

@@ -91,7 +91,7 @@ public final class Repair {
         // A drain waits for the move to end: a second change of home without the barrier could cost a third forward.
         Predicate<NodeLoad> mayFinish = sound.or(host -> host.live && host.retired());
         // For the same reason, a leader that is only slow gets the bucket first, and is relieved of it afterwards.
-        boolean misled = !target.getFirst().obeysTable()
+        boolean misled = !target.getFirst().health().obeysTable()
                 && !Collections.min(target, NodeLoad.FITTEST_FIRST).equals(target.getFirst());
         if (!overdue && target.getFirst().live && !misled && target.stream().allMatch(mayFinish)) {
             return;

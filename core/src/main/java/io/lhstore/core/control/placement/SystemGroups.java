@@ -124,7 +124,8 @@ public final class SystemGroups {
             chosen = choose(roster.all(), List.of(), current);
         }
         boolean same = chosen.size() == current.size() && current.containsAll(chosen);
-        if ((same && (!moving || current.getFirst().fit())) || chosen.size() < Math.min(SMALL, current.size())) {
+        if ((same && (!moving || current.getFirst().health().isFit()))
+                || chosen.size() < Math.min(SMALL, current.size())) {
             return;
         }
         NodeLoad otherLeader = plan.hosts(plan.get(otherGroup)).getFirst();
