@@ -72,6 +72,25 @@ What failed on the way:
 I flipped one bit in each of the last 3,000 bytes of a table but the format's version, once before a start and once under a running node. No read was wrong, and a mend made the rows whole each time.
 About 1,450 of those bytes cost the whole table at a start. `-Dstep=1` makes `DamagedRowsTest` do that again.
 
+## Measured
+
+All on a machine that others kept overloaded.
+
+**Real tables.** Five nodes with 300,000 small keys, one of them killed, and about 25 bits flipped in the 45 MiB of tables of each of the others. Reads mended 46 pages of 150 KB on average.
+Then an export stopped at a key that it named, with nine holes left on three nodes. I take those for overlaps between the two live replicas, but did not compare their bounds.
+With the fifth node back, a backup took 8 s, the export equalled the one from before, `verify` found nothing, and no node had lost its folder.
+
+**Seeds.** Of 1,000, 99 rot rows: 29 beside a destroyed machine, and 24 during a move. None fails. Seeds 10, 26 and 277 caught `hole-reads-as-whole`, `mend-forgets-commits` and `mend-from-stale-replica`.
+
+**The commit path** gains one test for a watcher with each change, and a read two looks at an empty list. `RowsBenchmark 40 512 2`, second period, in microseconds of CPU a commit, by turns:
+
+| | in all | in writes | in reads |
+|---|---|---|---|
+| 0.4.0 | 103, 83, 121 | 31.7, 30.9, 32.9 | 6.9, 8.7, 7.4 |
+| with holes, and the other changes of that day | 109, 79, 89 | 33.4, 31.9, 35.6 | 8.0, 7.4, 7.9 |
+
+Writes were 3 to 8% dearer in each pair. These runs are too short and too noisy to say whether that is real.
+
 ## Limits
 
 - A hole is wider than what was lost. A block of a table in level 0 spans many keys of other tables, and two replicas' holes that overlap can't mend each other there.
