@@ -7,6 +7,7 @@ import io.lhstore.client.Store;
 import io.lhstore.client.admin.Admin;
 import io.lhstore.client.admin.Status;
 import io.lhstore.client.admin.Verification;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request;
@@ -80,6 +81,7 @@ class AdminTest {
                     return;
                 }
                 client.send(Frame.newBuilder()
+                        .setSupportedLevel(FeatureLevel.SUPPORTED)
                         .addResponses(Response.newBuilder()
                                 .setId(request.getId())
                                 .setCode(Response.Code.OK)
