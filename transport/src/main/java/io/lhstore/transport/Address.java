@@ -1,5 +1,6 @@
 package io.lhstore.transport;
 
+import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +29,10 @@ public record Address(String host, int port) {
     /** One or more addresses with commas between them, without repeats. */
     public static List<Address> parseList(String text) {
         return Arrays.stream(text.split(",", -1)).map(Address::parse).distinct().toList();
+    }
+
+    boolean isNumeric() {
+        return NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
     }
 
     /** Looks the host up, which may block. The result is unresolved if the name is unknown. */

@@ -12,7 +12,16 @@ import java.util.concurrent.TimeUnit;
 /** A handshake takes milliseconds of arithmetic, and thousands of clients may connect at once. */
 final class HandshakeThreads {
     private static final ThreadPoolExecutor THREADS = new ThreadPoolExecutor(
-            2, 2, 0, TimeUnit.SECONDS, new NewestFirst(), new DefaultThreadFactory("lhstore-handshake", true));
+            2,
+            2,
+            Transport.HELPER_IDLE_MILLIS,
+            TimeUnit.MILLISECONDS,
+            new NewestFirst(),
+            new DefaultThreadFactory("lhstore-handshake", true));
+
+    static {
+        THREADS.allowCoreThreadTimeOut(true);
+    }
 
     private HandshakeThreads() {}
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.util.internal.logging.InternalLogger;
 import io.netty.util.internal.logging.InternalLoggerFactory;
 import java.nio.file.Path;
@@ -44,7 +45,12 @@ public final class Tls {
      * @throws IllegalArgumentException if one is missing or unusable
      */
     public static Tls load(Path folder) {
-        return new Tls(folder);
+        try {
+            return new Tls(folder);
+        } finally {
+            // Netty's parsers leave thread-locals, and an application's thread would keep this class loader by them.
+            FastThreadLocal.removeAll();
+        }
     }
 
     public X509Certificate certificate() {

@@ -19,11 +19,15 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Sockets: epoll on Linux, and NIO elsewhere. */
 public final class Transport {
+    /** Threads for lookups and handshakes end when idle for this long, so that a client leaves none behind. */
+    static final int HELPER_IDLE_MILLIS = 100;
+
     private static final int CONNECT_MILLIS = 2000;
     /** Linux stops delaying acknowledgements only once one of them has waited in vain, for 40 ms or more. */
     private static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
@@ -56,26 +60,31 @@ public final class Transport {
         return new Bootstrap()
                 .group(loops)
                 .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
-                .resolver(BackgroundResolver.GROUP)
+                .disableResolver()
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
                         tune(channel);
-                        int turn = BackgroundResolver.turn(address.host());
-                        channel.closeFuture().addListener(closed -> BackgroundResolver.passOver(address.host(), turn));
+                        if (!address.isNumeric()) {
+                            channel.pipeline()
+                                    .addLast(HostName.of(address.host()).connector(address.port()));
+                        }
                         if (tls != null) {
                             channel.pipeline().addLast(tls.connecting(channel));
                         }
                         channel.pipeline().addLast(new FrameEncoder(), new FrameDecoder(), handler);
                     }
                 })
-                .connect(address.host(), address.port());
+                .connect(
+                        address.isNumeric()
+                                ? address.resolve()
+                                : InetSocketAddress.createUnresolved(address.host(), address.port()));
     }
 
     /** Whether the next connection may reach another machine, by the last lookup of the name. */
     public static boolean leadsToSeveral(Address address) {
-        return BackgroundResolver.hasSeveral(address.host());
+        return !address.isNumeric() && HostName.of(address.host()).hasSeveral();
     }
 
     /** For a connection that has just been made. Its round trip is that of its handshake, as the kernel timed it. */
