@@ -11,7 +11,7 @@ public final class CommitUnknownException extends StoreException {
         this.handle = handle;
     }
 
-    /** Plain text that any Java store of the same cluster accepts. */
+    /** Plain text that any Java store of the same cluster accepts. Empty if the heap stayed full until the deadline. */
     public String handle() {
         return handle;
     }

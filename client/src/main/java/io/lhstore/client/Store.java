@@ -34,6 +34,12 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class Store implements AutoCloseable {
+    static {
+        // Netty would add a listener to the JVM's flight recorder, which keeps this class loader for good. The packaged
+        // client has this name relocated with Netty, so it does not reach an application's own.
+        System.getProperties().putIfAbsent("io.netty.jfr.enabled", "false");
+    }
+
     private final Lanes lanes;
     private final @Nullable Executor executor;
     private final AsyncCalls async;
@@ -72,7 +78,7 @@ public final class Store implements AutoCloseable {
     public <T extends @Nullable Object> CompletableFuture<T> transactAsync(
             Function<? super Transaction, ? extends T> function) {
         Executor threads = Objects.requireNonNullElse(executor, Threads.BLOCKING);
-        return async.start(() -> CompletableFuture.supplyAsync(() -> transact(function), threads));
+        return async.start(() -> AsyncCalls.supply(() -> transact(function), threads));
     }
 
     /** A transaction on the newest snapshot, for a caller that commits it and handles conflicts itself. */
@@ -101,12 +107,12 @@ public final class Store implements AutoCloseable {
      * @throws SnapshotTooOldException if it is past the retention time, and its record has been cleaned up
      */
     public Outcome outcome(String handle) {
-        return lanes.next().await(engine -> engine.outcome(handle));
+        return lanes.next().awaitInTime(engine -> engine.outcome(handle));
     }
 
     /** A timestamp above all that the cluster had issued before this call. */
     public long timestamp() {
-        return lanes.next().await(Engine::timestamp);
+        return lanes.next().awaitInTime(Engine::timestamp);
     }
 
     /** {@link #timestamp}, without blocking. Dependent stages run on a network thread, and must not block. */
@@ -129,7 +135,10 @@ public final class Store implements AutoCloseable {
         return new Admin(lanes.first());
     }
 
-    /** Fails the calls in progress, except commits that are being decided, and waits until their locks are cleared. */
+    /**
+     * Fails the calls in progress, except commits that are being decided, and waits until their locks are cleared. The
+     * library's threads end with the last store.
+     */
     @Override
     public void close() {
         lanes.close();

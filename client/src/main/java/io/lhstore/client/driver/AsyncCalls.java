@@ -2,6 +2,8 @@ package io.lhstore.client.driver;
 
 import io.lhstore.client.UnavailableException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +34,35 @@ public final class AsyncCalls {
             CompletableFuture<T> result = call.get();
             result.whenComplete((value, failure) -> room.release());
             return result;
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             room.release();
             throw e;
+        }
+    }
+
+    /** As {@link CompletableFuture#supplyAsync}, whose result never completes if there is no memory for its failure. */
+    public static <T extends @Nullable Object> CompletableFuture<T> supply(Supplier<T> call, Executor threads) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        threads.execute(() -> {
+            try {
+                if (!result.isDone()) {
+                    result.complete(call.get());
+                }
+            } catch (Throwable failure) {
+                fail(result, failure);
+            }
+        });
+        return result;
+    }
+
+    private static void fail(CompletableFuture<?> result, Throwable failure) {
+        while (!result.isDone()) {
+            try {
+                result.completeExceptionally(
+                        failure instanceof CompletionException ? failure : new CompletionException(failure));
+            } catch (OutOfMemoryError shortage) {
+                Threads.awaitMemory();
+            }
         }
     }
 }

@@ -2,6 +2,7 @@ package io.lhstore.client.driver;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.Change;
+import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.Cursor;
 import io.lhstore.client.Entry;
@@ -9,7 +10,9 @@ import io.lhstore.client.Key;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.SnapshotTooOldException;
+import io.lhstore.client.StoreException;
 import io.lhstore.client.Transaction;
+import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.CommitStage;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Mishaps;
@@ -37,41 +40,53 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Txn} as its caller sees it. Writes are buffered on the caller's thread, and reads look there first. */
 public final class BlockingTransaction implements Transaction {
-    private final Driver driver;
+    private final Session session;
     private final Txn txn;
     private final Writes writes = new Writes();
     private volatile long start;
     private volatile long committed;
     private volatile boolean ended;
 
-    private BlockingTransaction(Driver driver, Txn txn) {
-        this.driver = driver;
+    private BlockingTransaction(Session session, Txn txn) {
+        this.session = session;
         this.txn = txn;
+    }
+
+    /** Nothing else could close the transaction. */
+    private static BlockingTransaction of(Session session, Txn txn) {
+        try {
+            return new BlockingTransaction(session, txn);
+        } catch (Error failure) {
+            session.lose(failure);
+            throw failure;
+        }
     }
 
     /** The start is taken now: the caller may do other things before its first read, and expects not to see them. */
     public static Transaction begin(Driver driver) {
-        BlockingTransaction transaction =
-                new BlockingTransaction(driver, driver.engine().begin());
+        Session session = driver.session();
+        BlockingTransaction transaction = new BlockingTransaction(session, session.engine.begin());
         transaction.timestamp();
         return transaction;
     }
 
     public static Snapshot at(Driver driver, long timestamp) {
-        return new BlockingTransaction(driver, driver.await(engine -> engine.snapshotAt(timestamp)));
+        Session session = driver.session();
+        return of(session, session.awaitInTime(engine -> engine.snapshotAt(timestamp)));
     }
 
     public static <T extends @Nullable Object> T transact(
             Driver driver, Function<? super Transaction, ? extends T> function) {
-        return transact(driver, driver.engine().beginRerunnable(), function);
+        Session session = driver.session();
+        return transact(session, session.engine.beginRerunnable(), function);
     }
 
     static <T extends @Nullable Object> T transact(
-            Driver driver, Txn first, Function<? super Transaction, ? extends T> function) {
+            Session session, Txn first, Function<? super Transaction, ? extends T> function) {
         Txn next = first;
         while (true) {
             Txn txn = next;
-            BlockingTransaction attempt = new BlockingTransaction(driver, txn);
+            BlockingTransaction attempt = of(session, txn);
             boolean passedOn = false;
             try {
                 T result = function.apply(attempt);
@@ -81,12 +96,12 @@ public final class BlockingTransaction implements Transaction {
                 return result;
             } catch (ConflictException | SnapshotTooOldException e) {
                 attempt.ended = true;
-                next = driver.await(engine -> txn.rerun(e));
+                next = session.awaitInTime(engine -> txn.rerun(e));
                 passedOn = true;
             } finally {
                 attempt.ended = true;
                 if (!passedOn && attempt.committed == 0) {
-                    driver.post(engine -> txn.close());
+                    attempt.release();
                 }
             }
         }
@@ -95,7 +110,7 @@ public final class BlockingTransaction implements Transaction {
     @Override
     public long timestamp() {
         if (start == 0) {
-            start = driver.await(engine -> txn.start());
+            start = session.awaitInTime(engine -> txn.start());
         }
         return start;
     }
@@ -122,7 +137,7 @@ public final class BlockingTransaction implements Transaction {
             }
         }
         List<Optional<ByteString>> stored =
-                unwritten.isEmpty() ? List.of() : driver.await(engine -> txn.get(unwritten));
+                unwritten.isEmpty() ? List.of() : session.awaitInTime(engine -> txn.get(unwritten));
         Map<Key, byte[]> found = new LinkedHashMap<>();
         int read = 0;
         for (Key key : wanted) {
@@ -150,7 +165,7 @@ public final class BlockingTransaction implements Transaction {
 
     Stream<Entry> list(ByteString prefix, ByteString after) {
         ByteString from = Keys.ORDER.compare(after, prefix) > 0 ? after : prefix;
-        Pager.Pages pages = (same, next, limit) -> driver.submit(engine -> txn.scan(prefix, next, limit));
+        Pager.Pages pages = (same, next, limit) -> session.submit(engine -> txn.scan(prefix, next, limit));
         return stream(
                 pages,
                 from.startsWith(prefix) ? List.of(prefix) : List.of(),
@@ -162,11 +177,11 @@ public final class BlockingTransaction implements Transaction {
     @Override
     public Stream<Entry> scan(Scan scan) {
         checkOpen();
-        ScanPages pages = new ScanPages(driver, timestamp(), scan);
+        ScanPages pages = new ScanPages(session, timestamp(), scan);
         return stream(
                 (prefix, from, limit) -> pages.fetch(prefix, from, limit).whenComplete((page, failure) -> {
                     if (failure != null && Engine.cause(failure) instanceof SnapshotTooOldException) {
-                        driver.post(engine -> txn.noteTooOld());
+                        session.post(engine -> txn.noteTooOld());
                     }
                 }),
                 ScanPages.prefixes(scan),
@@ -180,7 +195,7 @@ public final class BlockingTransaction implements Transaction {
         checkOpen();
         if (sinceTimestamp > 0
                 && sinceTimestamp <= timestamp()
-                && !driver.await(engine -> engine.owns(sinceTimestamp))) {
+                && !session.await(engine -> engine.owns(sinceTimestamp))) {
             throw new SnapshotTooOldException("timestamp " + sinceTimestamp + " is too old, or may be: nodes that a"
                     + " recovery gave up may have issued it. Give its cursor, or start again from 0");
         }
@@ -195,13 +210,13 @@ public final class BlockingTransaction implements Transaction {
     }
 
     private Stream<Change> changesSince(long sinceTimestamp, Scan scan) {
-        Pager pages = ScanPages.changes(driver, sinceTimestamp, timestamp(), scan, false);
+        Pager pages = ScanPages.changes(session, sinceTimestamp, timestamp(), scan, false);
         return Stream.iterate(List.<Response.Entry>of(), Objects::nonNull, page -> {
                     checkOpen();
                     try {
                         return pages.next();
                     } catch (SnapshotTooOldException e) {
-                        driver.await(engine -> txn.noteIfTooOld().exceptionally(unanswered -> null));
+                        session.await(engine -> txn.noteIfTooOld().exceptionally(unanswered -> null));
                         throw e;
                     }
                 })
@@ -252,8 +267,30 @@ public final class BlockingTransaction implements Transaction {
 
     @Override
     public long commit() {
-        committed = Driver.join(end(() -> txn.commit(writes)));
+        seal();
+        Errand.Awaited<Long> commit = session.begin(engine -> txn.commit(writes), session.timeoutMillis());
+        if (commit.isAbandoned() && commit.dueAt != 0) {
+            throw cutShort(commit.dueAt);
+        }
+        committed = commit.result();
         return committed;
+    }
+
+    /** For a commit whose engine has stopped for good. Without a handle, it has sent nothing. */
+    private StoreException cutShort(long deadline) {
+        while (true) {
+            try {
+                Optional<String> handle = txn.handle();
+                return handle.isPresent()
+                        ? new CommitUnknownException(handle.get(), session.whyOver())
+                        : session.whyOver();
+            } catch (Throwable shortage) {
+                if (session.millis() >= deadline) {
+                    return session.lane.unknownWithoutHandle;
+                }
+                Threads.awaitMemory();
+            }
+        }
     }
 
     /** See {@code Crashes.dieAt}. */
@@ -261,7 +298,7 @@ public final class BlockingTransaction implements Transaction {
         if (writes.view().isEmpty()) {
             throw new IllegalArgumentException("a transaction with no writes has no commit to die in");
         }
-        return Driver.join(end(() -> Mishaps.dieAt(txn, writes, stage)
+        return joinCommit(end(() -> Mishaps.dieAt(txn, writes, stage)
                 .thenApply(timestamp -> txn.handle().orElseThrow())));
     }
 
@@ -279,17 +316,34 @@ public final class BlockingTransaction implements Transaction {
             proceed = stall.getAsBoolean();
         } finally {
             boolean decided = proceed;
-            driver.post(engine -> verdict.complete(decided));
+            session.post(engine -> verdict.complete(decided));
         }
-        committed = proceed ? Driver.join(result) : 0;
+        committed = proceed ? joinCommit(result) : 0;
         return committed;
     }
 
     private <T> CompletableFuture<T> end(Supplier<CompletableFuture<T>> commit) {
+        seal();
+        return session.submit(engine -> commit.get());
+    }
+
+    private <T> T joinCommit(CompletableFuture<T> result) {
+        try {
+            return Driver.join(result);
+        } catch (UnavailableException e) {
+            throw session.isLost() ? cutShort(session.millis() + session.timeoutMillis()) : e;
+        }
+    }
+
+    private void seal() {
         checkOpen();
         ended = true;
-        writes.encode(ValueCodec::pack);
-        return driver.submit(engine -> commit.get());
+        try {
+            writes.encode(ValueCodec::pack);
+        } catch (Error failure) {
+            release();
+            throw failure;
+        }
     }
 
     @Override
@@ -304,7 +358,16 @@ public final class BlockingTransaction implements Transaction {
     public void rollback() {
         if (!ended) {
             ended = true;
-            driver.post(engine -> txn.close());
+            release();
+        }
+    }
+
+    /** It throws nothing, which would hide how the commit ended. */
+    private void release() {
+        try {
+            session.post(engine -> txn.close());
+        } catch (Error failure) {
+            session.lose(failure);
         }
     }
 
@@ -316,6 +379,9 @@ public final class BlockingTransaction implements Transaction {
     private void checkOpen() {
         if (ended) {
             throw new IllegalStateException("the transaction or snapshot has ended");
+        } else if (session.isLost()) {
+            throw new SnapshotTooOldException("the snapshot is lost, so take a new one: "
+                    + session.whyOver().getMessage());
         }
     }
 }

@@ -35,7 +35,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -271,16 +270,10 @@ public final class ClusterObservers implements Observers {
         List<BucketBacklog> survey = survey();
         while (survey.stream().anyMatch(BucketBacklog::getEstimated)
                 && System.nanoTime() - began < TimeUnit.MILLISECONDS.toNanos(driver.timeoutMillis() / 2)) {
-            pause(5 * SHORTEST_PAUSE_MILLIS);
+            Threads.pause(5 * SHORTEST_PAUSE_MILLIS);
             survey = survey();
         }
         return survey;
-    }
-
-    private static void pause(long millis) {
-        new CompletableFuture<Boolean>()
-                .completeOnTimeout(true, millis, TimeUnit.MILLISECONDS)
-                .join();
     }
 
     private static Stream<BucketBacklog.Observer> parts(List<BucketBacklog> survey, String name) {
@@ -313,7 +306,7 @@ public final class ClusterObservers implements Observers {
             long pause = Math.max(
                     SHORTEST_PAUSE_MILLIS,
                     Math.min(4 * TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - asked), 2000));
-            pause(Math.min(pause, left));
+            Threads.pause(Math.min(pause, left));
         }
     }
 }

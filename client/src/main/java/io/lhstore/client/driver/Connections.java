@@ -17,12 +17,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An engine's sockets, opened on first use. Everything here runs on the engine's event loop. */
 final class Connections implements io.lhstore.client.engine.calls.Transport {
+    /** Frames gather until a connection is made, which a hung lookup or a full heap may keep from ever ending. */
+    private static final long LONGEST_OPENING_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private final ClientLoop loop;
     private final @Nullable Tls tls;
     /** Queues an event for the engine, which must not be entered while it is sending. */
@@ -77,7 +81,8 @@ final class Connections implements io.lhstore.client.engine.calls.Transport {
 
     @Override
     public void passOver(String address) {
-        if (Transport.leadsToSeveral(Address.parse(address))) {
+        Connection connection = open.get(address);
+        if ((connection != null && connection.isStuck()) || Transport.leadsToSeveral(Address.parse(address))) {
             close(address);
         }
     }
@@ -90,6 +95,7 @@ final class Connections implements io.lhstore.client.engine.calls.Transport {
     private final class Connection extends SimpleChannelInboundHandler<Frame> {
         private final String address;
         private final List<Frame> untilConnected = new ArrayList<>();
+        private final long openedAt = System.nanoTime();
         private @Nullable ChannelFuture connecting;
         /** Once it is connected. */
         private FlushPolicy.@Nullable Link link;
@@ -117,6 +123,10 @@ final class Connections implements io.lhstore.client.engine.calls.Transport {
                     loop.execute(() -> broke(attempt.cause()));
                 }
             });
+        }
+
+        boolean isStuck() {
+            return backlog == null && System.nanoTime() - openedAt > LONGEST_OPENING_NANOS;
         }
 
         void send(Frame frame) {
@@ -170,7 +180,12 @@ final class Connections implements io.lhstore.client.engine.calls.Transport {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-            broke(failure);
+            if (failure instanceof Error) {
+                // Netty's buffers and queues are as little to be trusted after one as the engine is.
+                loop.fail(failure);
+            } else {
+                broke(failure);
+            }
         }
 
         private void broke(Throwable thrown) {

@@ -26,7 +26,7 @@ public final class Lanes {
     private final KnownCluster cluster;
     private final @Nullable Tls tls;
     private final Options options;
-    private volatile List<Driver> all;
+    private volatile List<Lane> all;
     private volatile int inUse = 1;
     private volatile long reviewedAt = System.nanoTime();
     private long busyNanos;
@@ -37,7 +37,8 @@ public final class Lanes {
                 new KnownCluster(addresses.stream().map(Address::toString).toList());
         this.tls = tls;
         this.options = options;
-        this.all = List.of(new Driver(cluster, tls, options));
+        this.all = List.of(new Lane(cluster, tls, options));
+        Threads.countStores(1);
     }
 
     public Driver first() {
@@ -60,7 +61,7 @@ public final class Lanes {
         }
         reviewedAt += elapsed;
         long busyBefore = busyNanos;
-        busyNanos = all.stream().mapToLong(Driver::busyNanos).sum();
+        busyNanos = all.stream().mapToLong(lane -> lane.busyNanos.get()).sum();
         double threads = (double) (busyNanos - busyBefore) / elapsed;
         int lanes = wanted(inUse, threads, Math.min(MOST, options.maxTransactions()));
         if (lanes != inUse) {
@@ -78,21 +79,24 @@ public final class Lanes {
 
     private void use(int lanes) {
         if (all.size() < lanes) {
-            all = Stream.concat(all.stream(), Stream.of(new Driver(cluster, tls, options)))
+            all = Stream.concat(all.stream(), Stream.of(new Lane(cluster, tls, options)))
                     .toList();
         }
-        all.forEach(lane -> lane.post(engine -> engine.shareAmong(lanes)));
+        all.forEach(lane -> lane.shareAmong(lanes));
         inUse = lanes;
     }
 
     public Statistics statistics() {
-        return all.stream().map(Driver::statistics).reduce(Statistics::plus).orElseThrow();
+        return all.stream().map(Lane::statistics).reduce(Statistics::plus).orElseThrow();
     }
 
     public void close() {
         synchronized (this) {
+            if (!closed) {
+                Threads.countStores(-1);
+            }
             closed = true;
         }
-        all.stream().map(Driver::close).toList().forEach(Driver::join);
+        all.stream().map(Lane::close).toList().forEach(Runnable::run);
     }
 }

@@ -10,8 +10,12 @@ import io.lhstore.client.engine.observe.Feed;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Notices;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
@@ -26,14 +30,19 @@ final class ObserverWorker implements Observers.Worker {
 
     private static final int MOST_RUNS = 1 << 20;
 
+    private record Supply(Session session, Feed feed) {}
+
     private final Lanes lanes;
-    private final Driver driver;
     private final @Nullable Executor executor;
     private final String observer;
     private final BiConsumer<Transaction, Key> function;
     private final long deadlineMillis;
     private final Strays strays;
-    private final Feed feed;
+    private final int places;
+    private final Set<Run> running = ConcurrentHashMap.newKeySet();
+    private final Runnable resumeElsewhere = this::resumeElsewhere;
+    private volatile @Nullable Supply supply;
+    private volatile boolean closed;
 
     ObserverWorker(
             Lanes lanes,
@@ -43,36 +52,126 @@ final class ObserverWorker implements Observers.Worker {
             Duration deadline,
             BiConsumer<Transaction, Key> function) {
         this.lanes = lanes;
-        this.driver = lanes.first();
         this.executor = executor;
         this.observer = observer;
         this.function = function;
         deadlineMillis = TimeUnit.MILLISECONDS.convert(deadline);
         strays = new Strays(deadlineMillis);
-        int places = Math.min(concurrency, executor == null ? MOST_THREADS : MOST_RUNS);
-        feed = driver.await(engine -> CompletableFuture.completedFuture(
-                new Feed(engine, observer, ThreadLocalRandom.current().nextLong(), places, this::start)));
-        driver.post(engine -> feed.start());
+        places = Math.min(concurrency, executor == null ? MOST_THREADS : MOST_RUNS);
+        try {
+            enlist();
+        } catch (Throwable failure) {
+            closed = true;
+            throw failure;
+        }
+    }
+
+    private synchronized void enlist() {
+        Supply last = supply;
+        if (closed || (last != null && !last.session.isLost())) {
+            return;
+        }
+        Session session = lanes.first().session();
+        session.await(engine -> {
+            long worker = ThreadLocalRandom.current().nextLong();
+            Feed feed = new Feed(engine, observer, worker, places, notice -> start(session, notice));
+            session.whenLost.add(resumeElsewhere);
+            supply = new Supply(session, feed);
+            feed.start();
+            return CompletableFuture.completedFuture(feed);
+        });
+    }
+
+    private void resumeElsewhere() {
+        Threads.RUNS.execute(this::resume);
+    }
+
+    /** As a new worker, once the last one's runs have given up their places. */
+    private void resume() {
+        while (true) {
+            try {
+                awaitRuns();
+                enlist();
+                return;
+            } catch (IllegalStateException storeClosed) {
+                return;
+            } catch (UnavailableException | VirtualMachineError shortage) {
+                Threads.awaitMemory();
+            }
+        }
     }
 
     @Override
     public void close() {
-        Driver.join(driver.submitAnyway(engine -> feed.stop()));
+        Supply last;
+        synchronized (this) {
+            closed = true;
+            last = Objects.requireNonNull(supply);
+        }
+        Errand.Awaited<Void> stop = last.session.beginAnyway(
+                engine -> {
+                    last.session.whenLost.remove(resumeElsewhere);
+                    return last.feed.stop();
+                },
+                Errand.UNWATCHED);
+        if (stop.isAbandoned()) {
+            awaitRuns();
+        }
     }
 
-    private CompletableFuture<?> start(ByteString notice) {
-        Run run = new Run(notice);
-        run.begin();
-        // The time in the executor's queue counts: hung runs may have taken all of its threads.
-        return run.ended
-                .completeOnTimeout(false, deadlineMillis, TimeUnit.MILLISECONDS)
-                .thenAccept(inTime -> {
-                    if (!inTime) {
-                        run.abandon();
-                        throw new UnavailableException("the run passed its deadline of " + deadlineMillis + " ms");
-                    }
-                })
-                .whenCompleteAsync((done, failure) -> {}, onEngine -> driver.post(engine -> onEngine.run()));
+    private void awaitRuns() {
+        List.copyOf(running)
+                .forEach(run -> run.ended.exceptionally(failure -> false).join());
+    }
+
+    /** The feed calls this inside a stage of a future, where an error would go unseen. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private CompletableFuture<?> start(Session session, ByteString notice) {
+        try {
+            Run run = new Run(notice);
+            Report report = new Report(session);
+            // The time in the executor's queue counts: hung runs may have taken all of its threads.
+            Threads.expire(run.ended, deadlineMillis);
+            running.add(run);
+            run.ended.whenComplete((inTime, failure) -> {
+                try {
+                    running.remove(run);
+                    report.send(failure != null || inTime ? failure : run.abandon());
+                } catch (Error unreported) {
+                    session.lose(unreported);
+                }
+            });
+            run.begin();
+            return report;
+        } catch (Error failure) {
+            session.lose(failure);
+            throw failure;
+        }
+    }
+
+    /** Tells the feed how a run has ended. */
+    private static final class Report extends CompletableFuture<Void> {
+        private final Session session;
+
+        Report(Session session) {
+            this.session = session;
+        }
+
+        void send(@Nullable Throwable failure) {
+            session.post(failure == null ? engine -> complete(null) : engine -> completeExceptionally(failure));
+        }
+
+        /** An error would leave the feed half-way, and go unseen. */
+        @Override
+        public CompletableFuture<Void> whenComplete(BiConsumer<? super Void, ? super Throwable> feed) {
+            return super.whenComplete((nothing, failure) -> {
+                try {
+                    feed.accept(null, failure);
+                } catch (Error halfWay) {
+                    session.lose(halfWay);
+                }
+            });
+        }
     }
 
     private static Key subject(ByteString notice) {
@@ -122,7 +221,7 @@ final class ObserverWorker implements Observers.Worker {
 
         /** A function that ignores the interrupt keeps its thread, but holds back neither its key nor clean-up. */
         @SuppressWarnings("FutureReturnValueIgnored")
-        void abandon() {
+        UnavailableException abandon() {
             Transaction open = attempt;
             if (open != null) {
                 open.rollback();
@@ -133,13 +232,14 @@ final class ObserverWorker implements Observers.Worker {
             }
             task.cancel(true);
             handOver.cancel(true);
+            return new UnavailableException("the run passed its deadline of " + deadlineMillis + " ms");
         }
 
         private boolean run() {
             try {
                 // A function that rolled back has no commit timestamp, and has failed.
-                Driver lane = lanes.next();
-                BlockingTransaction.transact(lane, lane.engine().beginRun(), this::handle)
+                Session session = lanes.next().session();
+                BlockingTransaction.transact(session, session.engine.beginRun(), this::handle)
                         .commitTimestamp();
                 return ended.complete(true);
             } catch (Throwable failure) {

@@ -121,9 +121,13 @@ public final class ScanPages implements Pager.Pages {
         CompletableFuture<Page> page = ask(request).thenApply(response -> page(response, filter));
         return gaps == null
                 ? page
-                : page.exceptionallyCompose(failure -> Engine.cause(failure) instanceof UnavailableException
+                : page.exceptionallyCompose(failure -> isClustersFault(Engine.cause(failure))
                         ? skipBucket(from, gaps)
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    private static boolean isClustersFault(Throwable failure) {
+        return failure instanceof UnavailableException && failure.getCause() == null;
     }
 
     private Page page(Response response, ScanFilter filter) {

@@ -1,23 +1,95 @@
 package io.lhstore.client.driver;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
-/** The threads for callers' functions, which all stores in this JVM share. They are daemons, and start when first used. */
+/**
+ * The threads for callers' functions and their deadlines, which all stores in this JVM share. They are daemons, start when
+ * first used, and stay idle only while a store is open: a thread keeps the class loader that it came from.
+ */
 public final class Threads {
     private static final int POOL_THREADS = 256;
+    private static final int IDLE_MILLIS = 60_000;
+    private static final int LAST_IDLE_MILLIS = 10;
+    private static final int SHORTAGE_MILLIS = 20;
+
+    private static final ThreadPoolExecutor POOL = new ThreadPoolExecutor(
+            POOL_THREADS,
+            POOL_THREADS,
+            IDLE_MILLIS,
+            TimeUnit.MILLISECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory("lhstore-async", true));
 
     /** For functions that block. */
-    public static final Executor BLOCKING = Runtime.version().feature() >= 21 ? virtualThreads() : pool();
+    public static final Executor BLOCKING = Runtime.version().feature() >= 21 ? virtualThreads() : POOL;
 
     /** For observers' runs. The system preempts these, so one that computes for ever stops no other. */
-    static final Executor RUNS = Executors.newCachedThreadPool(new DefaultThreadFactory("lhstore-run", true));
+    static final ThreadPoolExecutor RUNS = new ThreadPoolExecutor(
+            0,
+            Integer.MAX_VALUE,
+            IDLE_MILLIS,
+            TimeUnit.MILLISECONDS,
+            new SynchronousQueue<>(),
+            new DefaultThreadFactory("lhstore-run", true));
+
+    /** Not that of {@link CompletableFuture}, which never ends, and keeps the class loader of its first user. */
+    private static final ScheduledThreadPoolExecutor TIMER =
+            new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("lhstore-timer", true));
+
+    private static int stores;
+
+    static {
+        POOL.allowCoreThreadTimeOut(true);
+        TIMER.allowCoreThreadTimeOut(true);
+        TIMER.setRemoveOnCancelPolicy(true);
+    }
 
     private Threads() {}
+
+    /** A store has opened, or with -1 closed. */
+    static synchronized void countStores(int change) {
+        stores += change;
+        for (ThreadPoolExecutor threads : List.of(POOL, RUNS, TIMER)) {
+            threads.setKeepAliveTime(stores > 0 ? IDLE_MILLIS : LAST_IDLE_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** Completes it with false after that long, unless it is complete by then. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public static void expire(CompletableFuture<Boolean> inTime, long millis) {
+        Future<?> expiry = TIMER.schedule(() -> inTime.complete(false), millis, TimeUnit.MILLISECONDS);
+        inTime.whenComplete((ended, failure) -> expiry.cancel(false));
+    }
+
+    /** Like every wait of a store, this one ignores interrupts and leaves them set. It needs no memory. */
+    public static void pause(long millis) {
+        long began = System.nanoTime();
+        long nanos = TimeUnit.MILLISECONDS.toNanos(millis);
+        boolean interrupted = false;
+        for (long left = nanos; left > 0; left = nanos - (System.nanoTime() - began)) {
+            LockSupport.parkNanos(left);
+            interrupted |= Thread.interrupted();
+        }
+        if (interrupted) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Between two tries at something that found the heap full. */
+    static void awaitMemory() {
+        pause(SHORTAGE_MILLIS);
+    }
 
     /** By reflection, since this library is compiled for Java 17. */
     private static Executor virtualThreads() {
@@ -27,17 +99,5 @@ public final class Threads {
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("no virtual threads on Java " + Runtime.version(), e);
         }
-    }
-
-    private static Executor pool() {
-        ThreadPoolExecutor pool = new ThreadPoolExecutor(
-                POOL_THREADS,
-                POOL_THREADS,
-                1,
-                TimeUnit.MINUTES,
-                new LinkedBlockingQueue<>(),
-                new DefaultThreadFactory("lhstore-async", true));
-        pool.allowCoreThreadTimeOut(true);
-        return pool;
     }
 }

@@ -4,10 +4,10 @@ import io.lhstore.client.Key;
 import io.lhstore.client.Observers;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.driver.Strays;
+import io.lhstore.client.driver.Threads;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Lets one worker's folds of a queue take turns. They share their busiest keys, so of two at once, one would be wasted.
@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class FoldTurns {
     /** A fold that takes longer no longer keeps the next waiting. Conflicts keep the two right. */
-    private static final int TURN_SECONDS = 5;
+    private static final int TURN_MILLIS = 5000;
 
     private final Map<Key, CompletableFuture<Boolean>> last = new ConcurrentHashMap<>();
     private final Strays overdue = new Strays(Observers.DEFAULT_RUN_DEADLINE.toMillis());
@@ -39,7 +39,7 @@ final class FoldTurns {
             if (!overdue.mayRun(queue)) {
                 throw new UnavailableException("earlier folds of its queue have not returned");
             }
-            inTime.completeOnTimeout(false, TURN_SECONDS, TimeUnit.SECONDS);
+            Threads.expire(inTime, TURN_MILLIS);
             fold.run();
         } finally {
             if (!inTime.complete(true)) {

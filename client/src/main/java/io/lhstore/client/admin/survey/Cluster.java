@@ -2,6 +2,7 @@ package io.lhstore.client.admin.survey;
 
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.driver.Driver;
+import io.lhstore.client.driver.Threads;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Orders;
 import io.lhstore.protocol.table.Layout;
@@ -156,9 +157,11 @@ public final class Cluster {
      * @param advice is replaced by what any node has against {@code init}
      */
     private Optional<String> askWhoHasTable(long millis, AtomicReference<String> advice) {
-        CompletableFuture<Optional<String>> first = new CompletableFuture<>();
-        List<String> known =
-                Driver.join(driver.submit(engine -> CompletableFuture.completedFuture(engine.knownAddresses())));
+        CompletableFuture<List<String>> listed =
+                driver.submit(engine -> CompletableFuture.completedFuture(engine.knownAddresses()));
+        List<String> known = Driver.join(listed);
+        // Of the driver's own kind, for which nobody waits once its engine is lost.
+        CompletableFuture<Optional<String>> first = listed.newIncompleteFuture();
         List<CompletableFuture<Response>> asked = Stream.concat(
                         seeds().stream(), known.stream().limit(OTHERS_ASKED))
                 .distinct()
@@ -288,8 +291,6 @@ public final class Cluster {
 
     /** Like every wait of a store, this one ignores interrupts and leaves them set. */
     public static void pause(long millis) {
-        new CompletableFuture<Boolean>()
-                .completeOnTimeout(true, millis, TimeUnit.MILLISECONDS)
-                .join();
+        Threads.pause(millis);
     }
 }
