@@ -9,11 +9,13 @@ import subprocess
 import sys
 import threading
 import time
+import types
 
 import google_crc32c
 import pytest
 
 import lhstore
+from lhstore._connection import Connection
 from lhstore._schema import OK, TOO_OLD, UNDECIDED, Frame
 
 PATIENCE = 60
@@ -130,15 +132,12 @@ threading.Thread(target=work).start()
 def test_a_store_connects_where_no_thread_can_be_started(monkeypatch):
     """As in Python 3.12.0 to 3.12.2, once the main thread has returned."""
     node = FakeNode()
-    start = threading.Thread.start
 
-    def refuse_the_clients(thread):
-        if thread.name == "lhstore-names":
-            raise RuntimeError("can't create new thread at interpreter shutdown")
-        start(thread)
+    def refuse(*_):
+        raise RuntimeError("can't create new thread at interpreter shutdown")
 
-    monkeypatch.setattr(threading.Thread, "start", refuse_the_clients)
-    with lhstore.connect(node.address, timeout=20) as store, store.snapshot() as snapshot:
+    monkeypatch.setattr("lhstore._names._thread", types.SimpleNamespace(start_new_thread=refuse))
+    with lhstore.connect(f"localhost:{node.port}", timeout=20) as store, store.snapshot() as snapshot:
         assert snapshot.get("row") is None
 
 
@@ -268,6 +267,34 @@ def test_a_snapshot_that_is_too_old_hides_no_later_one():
             await until(lambda: timestamp in node.reported)
 
     asyncio.run(main())
+
+
+def test_deadlines_are_kept_after_a_shortage_of_memory(monkeypatch):
+    node = FakeNode()
+
+    def fail_once(*_, **__):
+        monkeypatch.undo()
+        raise MemoryError
+
+    async def main():
+        async with lhstore.aio.connect(node.address) as store:
+            node.code, store._cluster.timeout = None, 0.3
+            monkeypatch.setattr(Connection, "tick", fail_once)
+            with pytest.raises(lhstore.UnavailableError):
+                await asyncio.wait_for(store.snapshot().timestamp(), PATIENCE)
+
+    asyncio.run(main())
+
+
+def test_a_commit_that_runs_out_of_memory_is_unknown(monkeypatch):
+    def fail(*_, **__):
+        raise MemoryError
+
+    with lhstore.connect(FakeNode().address) as store, store.begin() as tx:
+        tx.put("row", "column", b"")
+        monkeypatch.setattr(Connection, "ask", fail)
+        with pytest.raises(lhstore.UnknownOutcomeError):
+            tx.commit()
 
 
 def test_snapshots_are_renewed_after_an_unexpected_exception(monkeypatch):

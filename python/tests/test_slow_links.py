@@ -64,7 +64,7 @@ def first_failure(monkeypatch):
     async def main(sizes, bytes_per_second, answers=True, stops_after=60):
         now = 0
         monkeypatch.setattr(asyncio.get_running_loop(), "time", lambda: now)
-        cluster = Cluster(["a:1", "b:1"], None, 30)
+        cluster = Cluster(["127.0.0.1:1", "127.0.0.1:2"], None, 30)
         cluster._loop = asyncio.get_running_loop()
         link, doubt = Link(cluster._connection()), Doubt()
         calls = []

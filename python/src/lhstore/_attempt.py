@@ -22,8 +22,7 @@ _READ_KEYS = 1024
 _PARALLEL_READS = 8
 #: With turns, so many failures on keys that it had already met are bad luck. More call for backing off too.
 _FREE_FAILURES = 2
-#: From this feature level on, a large value waits for room before it is sent.
-_ROOM_LEVEL, _MOST_ROOM_BYTES = 4, 8 << 20
+_MOST_ROOM_BYTES = 8 << 20
 
 
 class Attempt:
@@ -233,7 +232,7 @@ class Attempt:
         if not room and last_put and size >= LARGE_BYTES:
             # The last prewrite frees it. A commit that only deletes must not wait for a full disk.
             room = {"key": last_put, "bytes": min(size, _MOST_ROOM_BYTES)}
-        if room and self._cluster.feature_level >= _ROOM_LEVEL:
+        if room:
             asking = Request(timestamp=self._start, coordinate={"ask_room": room})
             await self._cluster.call(asking, self._generation, deadline)
         response = await self._cluster.commit(request, self._generation, keys[0], deadline)

@@ -17,6 +17,8 @@ from lhstore._snapshots import REPORT_SECONDS, OpenSnapshots
 
 _PATIENCE_SECONDS = 1.5
 _SPREAD_SECONDS = 60.0
+#: How many names are looked up at once, in case the first is slow to be found.
+_NAMES_AHEAD = 4
 _LONGEST_MILLIS = 600_000
 #: Of the time that is left. The rest is for learning the outcome.
 _COMMIT_SHARE = 0.8
@@ -55,7 +57,6 @@ class Cluster:
         #: The cluster's id, which each recovery changes. 0 until a node has answered.
         self.generation = 0
         self.earlier_generations: set[int] = set()
-        self.feature_level = 0
         #: Of the timestamps that the store was issued: the lowest of this generation, the highest of all, and the
         #: highest from earlier generations, whose oracle may have been ahead of this one's.
         self._lowest_issued = math.inf
@@ -64,6 +65,7 @@ class Cluster:
         self._names = Names()
         self._seeds = addresses
         self._addresses = random.sample(addresses, len(addresses))
+        self._in_use = self._addresses[0]
         self._tls_folder = tls
         self._tls = load_tls(tls) if tls else None
         self._connections: dict[str, Connection] = {}
@@ -158,8 +160,10 @@ class Cluster:
             if not doubt.raised:
                 raise
             cause = e
+        except MemoryError:
+            cause = UnavailableError("this process ran out of memory")
         if not self._closed:
-            with contextlib.suppress(Error):
+            with contextlib.suppress(Error, MemoryError):
                 response = await self.outcome(request.timestamp, primary, generation, deadline)
                 if response.code in (OK, ROLLED_BACK):
                     response.detail = str(cause)
@@ -178,8 +182,21 @@ class Cluster:
         if not self._closed:
             self._connection().post(request, self.generation)
 
+    def _chosen(self) -> str:
+        """The first address about which a name server has answered, or need not."""
+        first = self._addresses[0]
+        if first in self._connections and self._connections[first].is_resolved:
+            return first
+        for index, address in enumerate(self._addresses):
+            host = split_address(address)[0]
+            if self._names.has_answer(host):
+                return address
+            if index < _NAMES_AHEAD:
+                self._names.begin(host)
+        return first
+
     def _connection(self) -> Connection:
-        address = self._addresses[0]
+        address = self._in_use = self._chosen()
         connection = self._connections.get(address)
         if connection is None or connection.closed:
             if self._tls_folder:
@@ -192,8 +209,9 @@ class Cluster:
 
     def _leave_if_failed(self, address: str, response: Message | None) -> None:
         served = response is not None and (response.code in _FINAL or response.coordinated.start_delay_millis)
-        if not served and self._addresses[0] == address:
-            self._addresses.append(self._addresses.pop(0))
+        if not served and address in self._addresses and address in (self._addresses[0], self._in_use):
+            self._addresses.remove(address)
+            self._addresses.append(address)
 
     def note_issued(self, generation: int, timestamp: int) -> None:
         if generation == self.generation:
@@ -208,7 +226,6 @@ class Cluster:
 
     def _believe(self, frame: Message) -> bool:
         if frame.cluster in (self.generation, 0):
-            self.feature_level = max(self.feature_level, frame.cluster_level)
             return True
         earlier = {generation.parent for generation in frame.lineage.generations}
         if self.generation:
@@ -231,9 +248,11 @@ class Cluster:
     async def _tick(self) -> None:
         while True:
             await asyncio.sleep(TICK_SECONDS)
-            self._connections = {address: c for address, c in self._connections.items() if not c.closed}
-            for address, connection in list(self._connections.items()):
-                connection.tick(self.generation, wanted=address == self._addresses[0])
+            # Every deadline depends on the next tick.
+            with contextlib.suppress(MemoryError):
+                self._connections = {address: c for address, c in self._connections.items() if not c.closed}
+                for address, connection in list(self._connections.items()):
+                    connection.tick(self.generation, wanted=address == self._in_use)
 
     async def find_nodes(self, deadline: float | None = None) -> None:
         """Learns the nodes and picks one at random, so that clients with the same addresses load all alike."""

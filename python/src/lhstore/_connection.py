@@ -25,7 +25,7 @@ _PREAMBLE = b"LHST\0\0\0\1"
 _HEADER = struct.Struct(">II")
 _FRAME_BYTES = 32 << 20
 _FRAME_TARGET_BYTES = 1 << 20
-_COORDINATOR_LEVEL = 3
+_OLDEST_LEVEL = 4
 _PING_TICKS = 3
 _IDLE_TICKS = 50
 #: Of a request's time. The rest is for another node, in case only the way to this one is slow.
@@ -89,7 +89,7 @@ class Connection(asyncio.Protocol):
         """`answered` hears how each request ended, even if its caller has stopped waiting."""
         self.address = address
         self.closed = False
-        self.trouble = "no answer"
+        self.trouble = "no name server has answered yet"
         #: It failed in a way that says the two ends are set up differently.
         self.mismatched = False
         self._names = names
@@ -113,6 +113,7 @@ class Connection(asyncio.Protocol):
     async def _open(self, tls: ssl.SSLContext | None) -> None:
         try:
             peers = await self._names.look_up(*split_address(self.address))
+            self.trouble = "no answer"
             for self._peer in peers[:-1]:
                 with contextlib.suppress(OSError):
                     return await self._connect(self._peer, tls)
@@ -124,6 +125,10 @@ class Connection(asyncio.Protocol):
     async def _connect(self, peer: tuple[str, int], tls: ssl.SSLContext | None) -> None:
         # By number, TLS sends no server name. A node refuses some names that are valid in DNS.
         await self._loop.create_connection(lambda: self, *peer, ssl=tls)
+
+    @property
+    def is_resolved(self) -> bool:
+        return self._peer is not None
 
     @property
     def may_have_sent(self) -> bool:
@@ -183,14 +188,14 @@ class Connection(asyncio.Protocol):
         self._note_progress(now)
         unheard = {i for i, p in self._pending.items() if min(self._silence, p.still) * TICK_SECONDS >= p.patience}
         if unheard and len(unheard) == len(self._pending):
-            self.close("no answer")
+            self.close(self.trouble)
         arrived = self._uplink.arrived
         for request_id in [i for i, p in self._pending.items() if i in unheard or p.is_overdue(now, arrived)]:
             self._answer(request_id, None)
         self._idleness = 0 if wanted or self._pending else self._idleness + 1
         # One that is still opening would else send its requests long after they were given up.
         if self._idleness >= (_IDLE_TICKS if self._transport else 1):
-            self.close("no answer")
+            self.close(self.trouble)
 
     def _note_progress(self, now: float) -> None:
         """Progress excuses no request that has arrived: a paused node's kernel goes on taking what follows it."""
@@ -266,10 +271,10 @@ class Connection(asyncio.Protocol):
             return
         if self._believe(frame):
             for response in frame.responses:
-                # A node of level 1 answers OK to what it does not know.
-                if response.code == OK and frame.supported_level < _COORDINATOR_LEVEL:
+                # An older node may answer OK to what it does not know.
+                if response.code == OK and frame.supported_level < _OLDEST_LEVEL:
                     response.code = UNSUPPORTED
-                    response.detail = f"this needs feature level {_COORDINATOR_LEVEL}: finish upgrading the nodes"
+                    response.detail = f"this needs feature level {_OLDEST_LEVEL}: finish upgrading the nodes"
                 self._answer(response.id, response)
         else:
             self.close("the node belongs to another cluster, or a recovery has given it up")

@@ -3,34 +3,63 @@
 import asyncio
 import contextlib
 import os
+import queue
+import selectors
 import sys
 import threading
 from collections.abc import Awaitable, Callable
-from queue import SimpleQueue
-from typing import TypeVar
+from typing import Any, TypeVar
 
 T = TypeVar("T")
 
 
 class LoopThread:
-    """It takes no lock, since a finalizer or a signal handler may enter it on any thread, between any two lines."""
+    """It takes no lock, since a finalizer or a signal handler may enter it on any thread, between any two lines.
+
+    Under gevent the thread is a greenlet. So `queue`, `selectors` and `threading` are looked into only at each use,
+    since they may be patched after this import.
+    """
 
     def __init__(self) -> None:
         self._stopped = False
         self._process = os.getpid()
-        self._waiting: set[SimpleQueue[object]] = set()
-        self._loop = asyncio.new_event_loop()
+        self._waiting: set[queue.SimpleQueue[object]] = set()
+        selector: Any = selectors.DefaultSelector()
+        self._select, selector.select = selector.select, self._select_unseen
+        self._loop = asyncio.SelectorEventLoop(selector)
         self._thread = threading.Thread(target=self._serve, name="lhstore", daemon=True)
         self._thread.start()
 
     def _serve(self) -> None:
+        self._others = asyncio._get_running_loop()
+        self._other_hooks = sys.get_asyncgen_hooks()
+        asyncio._set_running_loop(None)
         try:
             self._loop.run_forever()
         finally:
             self._stopped = True
+            self._step_aside()
             self._loop.close()
             for answer in self._waiting.copy():
                 answer.put(None)
+
+    def _select_unseen(self, timeout: float | None = None) -> object:
+        """Greenlets share their thread's running loop. Others run only while this waits, and must not find this one."""
+        self._step_aside()
+        try:
+            return self._select(timeout)
+        finally:
+            if self._process != os.getpid():
+                # A greenlet survives a fork, and this one would read from its parent's sockets.
+                self._never: queue.SimpleQueue[object] = queue.SimpleQueue()
+                self._never.get()
+            self._others = asyncio._get_running_loop()
+            self._other_hooks = sys.get_asyncgen_hooks()
+            asyncio._set_running_loop(self._loop)
+
+    def _step_aside(self) -> None:
+        asyncio._set_running_loop(self._others)
+        sys.set_asyncgen_hooks(*self._other_hooks)
 
     @property
     def usable(self) -> bool:
@@ -52,7 +81,7 @@ class LoopThread:
                 self._loop.call_soon_threadsafe(action)
 
     def run(self, call: Callable[[], Awaitable[T]]) -> T:
-        answer: SimpleQueue[object] = SimpleQueue()
+        answer: queue.SimpleQueue[object] = queue.SimpleQueue()
         started: list[asyncio.Future[T]] = []
 
         async def awaited() -> T:
@@ -99,7 +128,7 @@ class LoopThread:
         self.post(begin)
         if self._why_not_wait() is None and threading.get_ident() != self._thread.ident:
             # Not `join`, which holds a lock that a signal handler's second stop would wait for.
-            ended: SimpleQueue[object] = SimpleQueue()
+            ended: queue.SimpleQueue[object] = queue.SimpleQueue()
             self._waiting.add(ended)
             if not self._loop.is_closed():
                 ended.get()

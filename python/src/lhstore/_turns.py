@@ -8,9 +8,7 @@ from lhstore._cluster import Cluster
 from lhstore._encoding import Key
 from lhstore._schema import Request
 
-#: From this feature level on, turns can be renewed, and so there is time to take more of them.
-_RENEWAL_LEVEL = 4
-_MOST_KEYS, _MOST_KEYS_BEFORE = 1024, 16
+_MOST_KEYS = 1024
 _RENEWAL_SECONDS = 0.3
 #: A function that takes this many times as long as all its earlier runs together may hang, and loses its turns.
 _HUNG_FACTOR = 3
@@ -37,14 +35,14 @@ class Turns:
     def want(self, key: Key, start: int) -> bool:
         """False if the key has been met before, or there is no room for it: then turns alone won't help."""
         self.ticket = self.ticket or start
-        if key in self.wanted or len(self.wanted) >= self._most_keys():
+        if key in self.wanted or len(self.wanted) >= _MOST_KEYS:
             return False
         self.wanted.add(key)
         return True
 
     def want_all_if_costly(self, keys: Collection[Key], start: int) -> bool:
         """For one that can't afford to find its hot keys one attempt at a time. Says whether any is new."""
-        if self._ran_seconds < _COSTLY_SECONDS or len(keys) > self._most_keys():
+        if self._ran_seconds < _COSTLY_SECONDS or len(keys) > _MOST_KEYS:
             return False
         if sum(len(row) + len(column) for row, column in keys) > self._allowance_bytes:
             self._allowance_bytes *= 4
@@ -53,9 +51,6 @@ class Turns:
         for key in keys:
             self.want(key, start)
         return len(self.wanted) > before
-
-    def _most_keys(self) -> int:
-        return _MOST_KEYS if self._cluster.feature_level >= _RENEWAL_LEVEL else _MOST_KEYS_BEFORE
 
     def run(self) -> None:
         """The attempt has its snapshot, and its turns."""
@@ -71,7 +66,7 @@ class Turns:
         self._kept_until = time.monotonic() + seconds
         if self._renewal:
             self._renewal.cancel()
-        if self.held and self._cluster.feature_level >= _RENEWAL_LEVEL:
+        if self.held:
             self._renewal = asyncio.get_running_loop().call_later(_RENEWAL_SECONDS, self._renew)
 
     def _renew(self) -> None:
