@@ -99,6 +99,7 @@ the [manual](../README.md#manual) describes the product.
 ## Clients and operators
 
 - [The client: one state machine, and how it reaches its threads](client.md)
+- [A client after an Error: replace the engine](lost-engines.md)
 - [A node takes a thin client's steps](coordinator.md)
 - [The Python client](python-client.md)
 - [The launcher and the commands](command-line.md)
