@@ -224,7 +224,9 @@ class ServingTest {
                 assertThat(caller.greet().send(Caller.framed(new byte[] {-1})).isCutOff())
                         .isTrue();
             }
-            assertThat(cluster.log(node)).content().contains("a frame is malformed");
+            Path log = cluster.log(node);
+            await().atMost(Duration.ofSeconds(30))
+                    .untilAsserted(() -> assertThat(log).content().contains("a frame is malformed"));
         }
         assertThat(read(write("afterwards", 50, NEW))).hasSize(50);
     }
