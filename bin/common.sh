@@ -67,6 +67,7 @@ build_if_stale() (
   # protoc leaves the classes of deleted messages behind.
   if changed_since_build "$root/protocol/src/main/proto"; then rm -rf "$root/protocol/target"; fi
   # The jars of another version would be taken along.
+  if changed_since_build "$root"/pom.xml "$root"/*/pom.xml; then rm -rf "$root/cli/target/lib"; fi
   rm -f "$root"/cli/target/lib/lhstore-*.jar
   if ! maven --quiet -Dquick -Dmaven.test.skip --threads 2 --projects cli --also-make package >"$root/build/log" 2>&1; then
     rm -rf "$next"
