@@ -1,14 +1,16 @@
-# A node with no byte left may not delete `damaged/` (open)
+# A node with no byte left may not delete `damaged/`
 
 **Found by** a model, trying to break the fix for [the refill that filled its disk](refill-fills-the-disk.md), on real processes.
 
-**How it showed.** Another program filled the disk during a refill. `damaged/` stayed, although the other two nodes had all the data. The refill ended once that program's files were deleted.
+**How it showed.** Another program filled the disk during a refill. `damaged/` stayed in two of three runs, although the other two nodes had all the data.
 
-**Cause.** From reading the code: free space is measured on the log's thread, which waits for room, so the node may never see that it is full. Its answers to leaders wait for the log too.
-A leader says that it is safe without a node only while it hears that this node is full. The deletion also needs one of the bulk threads, and all of them may be waiting for room.
+**Cause.** There were three. Free space is measured on the log's thread, which waits for room, so the node never saw that it was full. The deletion needed a bulk thread, and those wait too.
+And the control group and the oracle had to be refilled first, which needs the log: only a bucket's leader says that it is safe without a node.
 
-**Fix.** None. With a thread of its own for the deletion it still showed, so that was not kept. The node would also have to measure beside a stuck log, and to tell its leaders without it. That was not built.
+**Fix.** A disk on which a write waits for room counts as full. The deletion has a thread of its own. Only buckets count, since the other two groups can be rebuilt with no survivor.
 
-**Test.** `known-issues/disks/last-byte-keeps-damaged.sh`, which is expected to fail. It is a race, and showed in two of three runs.
+**Test.** `ReserveTest.damagedDataGivesWayWhileAllWritesWaitForRoom` fails without the first part, and without the third. The script on real processes passed 2 of 3 runs with the first two, and 6 of 6 with all.
 
 **Cost.** None.
+
+**Not covered.** No test shows that the deletion needs its thread.

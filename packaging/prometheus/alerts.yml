@@ -36,6 +36,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "deleted values stay too long in the files of {{ $labels.instance }}"}
+      - alert: LhstoreScrubOverdue
+        expr: lhstore_scrub_overdue == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "damage on the disk of {{ $labels.instance }} may go unnoticed: its scrub is overdue"}
       - alert: LhstoreNodeImpaired
         expr: lhstore_impaired == 1
         for: 10m

@@ -9,6 +9,7 @@ import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.ScrubProgress;
 import io.lhstore.storage.erase.Eraser;
 import io.lhstore.storage.gc.Census;
 import io.lhstore.storage.gc.Collector;
@@ -127,7 +128,15 @@ final class RocksRows implements Rows, AutoCloseable {
         compactor = new Compactor(database, writer::drain, dead);
         burials = new LongBurials(database, reader, writer, disk);
         farCommits = new FarCommits(database, values, reader, writer);
-        eraser = new Eraser(database, values, reader, writer, burials, compactor, this::isExported);
+        eraser = new Eraser(
+                database,
+                values,
+                reader,
+                writer,
+                burials,
+                compactor,
+                this::isExported,
+                table -> tables.check(database, table));
     }
 
     static void create(Path folder, long memoryBytes, Disk disk) throws IOException {
@@ -377,6 +386,16 @@ final class RocksRows implements Rows, AutoCloseable {
     @Override
     public boolean isErasureLate(long nowMillis, long withinMillis) {
         return eraser.isLate(nowMillis, withinMillis);
+    }
+
+    @Override
+    public ScrubProgress scrub(long nowMillis, long withinMillis) {
+        return eraser.scrub(nowMillis, withinMillis);
+    }
+
+    @Override
+    public void yieldToTransactions(boolean areRunning) {
+        eraser.yieldToTransactions(areRunning);
     }
 
     private boolean isExported(long position) {

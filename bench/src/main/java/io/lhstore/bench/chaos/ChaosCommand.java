@@ -28,24 +28,34 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "chaos",
         sortOptions = false,
-        description = "Check every answer of a local cluster while it is killed, paused, partitioned and wiped.",
+        description =
+                "Check every answer of a local cluster while it is killed, paused, partitioned, damaged and wiped.",
         footerHeading = "%nExamples:%n",
         footer = {"  lhstore chaos --seconds 3600", "  lhstore chaos --load-only --cluster 10.0.0.1:7400"})
 public final class ChaosCommand implements Callable<Integer> {
     private static final int PROXY_PORT_OFFSET = 100;
 
-    /** Small enough that splits, repair, checkpoints, snapshots and clean-up go on all the time. */
+    /** Small enough that splits, repair, checkpoints, snapshots, clean-up and the scrub go on all the time. */
     private static final long BUCKET_BYTES = 16 << 10;
 
     static final Duration RETENTION = Duration.ofSeconds(5);
     private static final Map<String, String> SETTINGS = Map.of(
-            "repair-millis", "5000",
-            "checkpoint-bytes", "4MiB",
-            "tail-bytes", "256KiB",
-            "tail-disk-bytes", "1MiB",
-            "batch-bytes", "8KiB",
-            "recent-write-slots", "256",
-            "fence-millis", "500");
+            "repair-millis",
+            "5000",
+            "checkpoint-bytes",
+            "4MiB",
+            "tail-bytes",
+            "256KiB",
+            "tail-disk-bytes",
+            "1MiB",
+            "batch-bytes",
+            "8KiB",
+            "recent-write-slots",
+            "256",
+            "erase-millis",
+            "20000",
+            "fence-millis",
+            "500");
 
     @Option(names = "--seconds", paramLabel = "S", description = "How long faults go on. Default: 60.")
     private int seconds = 60;

@@ -36,12 +36,18 @@ final class Nemesis {
         FLAKY,
         WIPE,
         OLD_DISK,
+        FLIP_ROWS,
+        FLIP_ROWS_OF_TWO,
+        FLIP_LOGS,
         REPLACE_NODE,
         DRAIN_NODE
     }
 
     private static final List<Fault> ON_TOP =
             List.of(Fault.KILL, Fault.KILL, Fault.PAUSE, Fault.ISOLATE, Fault.SPLIT_BRAIN, Fault.CUT_LINKS, Fault.MUTE);
+
+    private static final List<Fault> ON_ALL = List.of(Fault.KILL_ALL, Fault.FLAKY, Fault.FLIP_LOGS);
+
     /** Each takes another port. */
     private static final int MOST_NODES_ADDED = 90;
 
@@ -58,6 +64,7 @@ final class Nemesis {
     private final Random random;
     private final int firstSize;
     private final List<Integer> members;
+    private final FlippedBits flippedBits;
     private final List<Fault> deck = new ArrayList<>();
     private final List<Fault> faults;
     private final Set<Integer> killed = new TreeSet<>();
@@ -70,6 +77,7 @@ final class Nemesis {
         this.journal = journal;
         this.faults = faults;
         random = new Random(seed);
+        flippedBits = new FlippedBits(random, journal);
         firstSize = cluster.size();
         members =
                 new ArrayList<>(IntStream.rangeClosed(1, cluster.size()).boxed().toList());
@@ -85,7 +93,8 @@ final class Nemesis {
         int node = anyMember();
         inflict(first, node);
         List<Fault> onTop = ON_TOP.stream().filter(faults::contains).toList();
-        while (!onTop.isEmpty() && random.nextBoolean()) {
+        // A key may then be damaged on a majority, so the promises need its last replica to keep up.
+        while (first != Fault.FLIP_ROWS_OF_TWO && !onTop.isEmpty() && random.nextBoolean()) {
             rest(2000);
             inflict(onTop.get(random.nextInt(onTop.size())), anyMember());
         }
@@ -93,6 +102,9 @@ final class Nemesis {
         heal();
         if ((first == Fault.WIPE || first == Fault.OLD_DISK) && members.size() < FIVE_CONTROL_VOTERS) {
             awaitRefill(node);
+        }
+        if (first == Fault.FLIP_ROWS || first == Fault.FLIP_ROWS_OF_TWO || first == Fault.FLIP_LOGS) {
+            awaitScrub();
         }
         if (first == Fault.DRAIN_NODE && members.size() > firstSize) {
             retire(node);
@@ -104,11 +116,11 @@ final class Nemesis {
     private void inflict(Fault fault, int node) {
         requireNoCrash();
         switch (fault) {
-            case WIPE, OLD_DISK, REPLACE_NODE, DRAIN_NODE -> Patience.awaitHealth(admin);
+            case WIPE, OLD_DISK, FLIP_ROWS, FLIP_ROWS_OF_TWO, REPLACE_NODE, DRAIN_NODE -> Patience.awaitHealth(admin);
             default -> {}
         }
         journal.count(fault.name());
-        journal.say(fault + (fault == Fault.KILL_ALL || fault == Fault.FLAKY ? "" : " node " + node));
+        journal.say(fault + (ON_ALL.contains(fault) ? "" : " node " + node));
         switch (fault) {
             case KILL -> {
                 kill(node);
@@ -139,6 +151,13 @@ final class Nemesis {
             case FLAKY -> network.cut((from, to) -> ThreadLocalRandom.current().nextInt(FRAMES_PER_LOSS) == 0);
             case WIPE -> loseDisk(node, () -> Folders.delete(cluster.data(node)));
             case OLD_DISK -> restoreOldDisk(node);
+            case FLIP_ROWS -> flippedBits.inRows(cluster.data(node));
+            case FLIP_ROWS_OF_TWO ->
+                Stream.of(node, anyMember()).distinct().map(cluster::data).forEach(flippedBits::inRows);
+            case FLIP_LOGS -> {
+                members.forEach(this::kill);
+                members.forEach(member -> flippedBits.inLog(cluster.data(member)));
+            }
             case REPLACE_NODE -> replace(node);
             case DRAIN_NODE -> {
                 add();
@@ -198,6 +217,23 @@ final class Nemesis {
             }
             return problems.isEmpty() ? null : problems;
         });
+    }
+
+    /** Damage that nobody has read yet would add up with that of later rounds. */
+    private void awaitScrub() {
+        long began = System.nanoTime();
+        Patience.await("a whole scrub", () -> {
+            requireNoCrash();
+            long waited = Duration.ofNanos(System.nanoTime() - began).toMillis();
+            return admin.status().nodes().stream()
+                    .filter(member -> members.contains(member.id()))
+                    .filter(member -> !member.up() || member.scrub().ageMillis() >= waited)
+                    .map(member -> "node " + member.id() + ": " + member.scrub())
+                    .findAny()
+                    .orElse(null);
+        });
+        Patience.awaitHealth(admin);
+        journal.say("scrubbed");
     }
 
     /** No fault may come on top: with one node gone for good, a restart of another needs an operator's trust. */

@@ -27,6 +27,16 @@ class ChaosTest {
     }
 
     @Test
+    void flippedBitsInAllLogsCostNoAnswerAndNoDisk() {
+        int exit = chaos("--seconds 1 --nodes 3 --rate 300 --seed 1 --faults FLIP_LOGS --set erase-millis=4000");
+
+        assertThat(exit).as("%s", output).isZero();
+        assertThat(output.toString())
+                .contains("bits flipped in", "scrubbed")
+                .containsPattern("verified [0-9]{2,} keys");
+    }
+
+    @Test
     void aGivenClusterIsNeverTakenForOneToHarm() {
         assertThat(chaos("--cluster 127.0.0.1:1")).isNotZero();
         assertThat(output.toString()).contains("--load-only");

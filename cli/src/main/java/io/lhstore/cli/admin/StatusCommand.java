@@ -13,6 +13,7 @@ import io.lhstore.client.admin.ObserverHealth;
 import io.lhstore.client.admin.Status;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +80,7 @@ public final class StatusCommand extends AdminCommand {
                 replicas  %d of each bucket; %s%,d under-replicated, %s%,d without a leader, %,d moving
                 locks     %,d
                 forwards  %,d once, %,d twice, %,d refused for needing a third
+                scrub     %s
                 version   %s; feature level %d
 
                 """,
@@ -100,6 +102,7 @@ public final class StatusCommand extends AdminCommand {
                 status.forwards().one(),
                 status.forwards().two(),
                 status.forwards().refusedThird(),
+                scrub(status),
                 versions(status),
                 status.featureLevel());
     }
@@ -120,6 +123,24 @@ public final class StatusCommand extends AdminCommand {
             health.append("; in maintenance for another ").append(UpkeepCommands.format(left));
         }
         return health.toString();
+    }
+
+    /** That of the node whose data has gone unread for longest. */
+    private static String scrub(Status status) {
+        return status.nodes().stream()
+                .filter(Status.Node::up)
+                .max(Comparator.comparingLong(node -> node.scrub().ageMillis()))
+                .map(node -> "%snode %d is furthest behind: %d%% of this round, %s"
+                        .formatted(
+                                node.scrub().overdue() ? "OVERDUE; " : "",
+                                node.id(),
+                                node.scrub().percent(),
+                                node.scrub().finishedMillis() == 0
+                                        ? "which is its first"
+                                        : "the last finished at "
+                                                + Instant.ofEpochSecond(
+                                                        node.scrub().finishedMillis() / 1000)))
+                .orElse("?");
     }
 
     private static String versions(Status status) {

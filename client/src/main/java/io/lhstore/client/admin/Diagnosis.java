@@ -12,6 +12,7 @@ import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Placement;
+import io.lhstore.protocol.wire.ScrubProgress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -456,6 +457,7 @@ final class Diagnosis {
         NodeInfo answer = survey.info(member.getId());
         NodeInfo info = answer != null ? answer : NodeInfo.getDefaultInstance();
         String silence = late.contains(member.getId()) ? Status.NO_ANSWER : "down";
+        ScrubProgress scrub = info.getScrub();
         return new Status.Node(
                 member.getId(),
                 member.getAddress(),
@@ -470,6 +472,8 @@ final class Diagnosis {
                 info.getBytes(),
                 info.getDiskFull(),
                 release(answer != null ? answer.getMember() : member),
+                new Status.Scrub(
+                        scrub.getPercent(), scrub.getFinishedMillis(), scrub.getAgeMillis(), scrub.getOverdue()),
                 new TreeMap<>(info.getCountersMap()));
     }
 

@@ -70,6 +70,15 @@ public record Status(
     public record Forwards(long one, long two, long refusedThird) {}
 
     /**
+     * How far a node is in reading and checking all that it stores. All is zero for a node that is not up.
+     *
+     * @param percent of the round that is under way
+     * @param finishedMillis the Unix time at which the round before finished, or 0
+     * @param ageMillis everything has been read or written within this time
+     */
+    public record Scrub(int percent, long finishedMillis, long ageMillis, boolean overdue) {}
+
+    /**
      * One member of the cluster.
      *
      * @param role any, control or relay
@@ -93,5 +102,6 @@ public record Status(
             long bytes,
             boolean diskFull,
             String version,
+            Scrub scrub,
             Map<String, Long> counters) {}
 }

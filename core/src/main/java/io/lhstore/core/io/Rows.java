@@ -3,6 +3,7 @@ package io.lhstore.core.io;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.ScrubProgress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
@@ -183,6 +184,14 @@ public interface Rows {
     default boolean isErasureLate(long nowMillis, long withinMillis) {
         return false;
     }
+
+    /** How far {@link #erase}, which also reads and checks every file, has come. It never waits. */
+    default ScrubProgress scrub(long nowMillis, long withinMillis) {
+        return ScrubProgress.getDefaultInstance();
+    }
+
+    /** While transactions run, {@link #erase} does less in a call, for as long as it keeps to its schedule. */
+    default void yieldToTransactions(boolean areRunning) {}
 
     /** Whether deletions take room that {@link #collect} is yet to win back. It never waits, so the node's thread may ask. */
     default boolean isFreeingSpace() {

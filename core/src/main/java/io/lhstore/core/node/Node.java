@@ -92,7 +92,8 @@ public final class Node {
         succession = new Succession(context, membership, starts);
         reporter = new Reporter(context, replicas, membership, directory, router, sweeper);
         checkpoints = new Checkpoints(context, environment, replicas, membership, starts, highWater, admission.reserve);
-        upkeep = new Upkeep(context, replicas, environment.log(), oracleWatch, admission.reserve);
+        upkeep = new Upkeep(
+                context, replicas, environment.log(), oracleWatch, admission.reserve, admission.bulk::isYielding);
         mender = new Mender(context, replicas, admission.reserve);
         context.rows.mendWith(mender);
         activities = new Activities(context, replicas);
@@ -214,6 +215,7 @@ public final class Node {
                 .setTableVersion(context.layout.version())
                 .setRefilling(membership.isRefilling())
                 .setDiskFull(context.disk.isFull())
+                .setScrub(context.disk.scrub())
                 .setCondition(reporter.condition())
                 .setQueueMillis(admission.queueMillis())
                 .setStartDelayMillis(admission.startDelayMillis())

@@ -12,6 +12,7 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Range;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** The node's background chores: removing old versions, and measuring its buckets and free space. */
 final class Upkeep {
@@ -23,13 +24,21 @@ final class Upkeep {
     private final Log log;
     private final OracleWatch oracle;
     private final CommitKeeper keeper;
+    private final BooleanSupplier transactionsRun;
     private final Period period;
     private int rounds;
     private boolean collecting;
     private boolean measuring;
     private boolean askingForSpace;
 
-    Upkeep(Context context, Replicas replicas, Log log, OracleWatch oracle, Reserve reserve) {
+    Upkeep(
+            Context context,
+            Replicas replicas,
+            Log log,
+            OracleWatch oracle,
+            Reserve reserve,
+            BooleanSupplier transactionsRun) {
+        this.transactionsRun = transactionsRun;
         this.reserve = reserve;
         this.context = context;
         this.replicas = replicas;
@@ -62,6 +71,7 @@ final class Upkeep {
         collecting = true;
         long safePoint = keeper.collectable();
         long now = context.clock.wall();
+        boolean isBusy = transactionsRun.getAsBoolean();
         long keptFrom = keeper.keptFrom();
         long deletionsFrom = context.deletionsFrom();
         long issued = oracle.newest();
@@ -71,6 +81,7 @@ final class Upkeep {
                     rows.keepDeletionsFrom(deletionsFrom);
                     rows.collect(safePoint);
                     boolean wantsTime = rows.observeOracle(issued);
+                    rows.yieldToTransactions(isBusy);
                     rows.erase(now, context.settings.get(Setting.ERASE_MILLIS));
                     return wantsTime;
                 },

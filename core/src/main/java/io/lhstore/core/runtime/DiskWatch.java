@@ -6,6 +6,7 @@ import io.lhstore.core.io.Rows;
 import io.lhstore.core.io.Workers;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.wire.ScrubProgress;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -147,6 +148,10 @@ public final class DiskWatch implements Workers {
 
     public boolean isErasureLate() {
         return Math.max(copyMillis, damagedMillis) > eraseMillis || rows.isErasureLate(clock.wall(), eraseMillis);
+    }
+
+    public ScrubProgress scrub() {
+        return rows.scrub(clock.wall(), eraseMillis);
     }
 
     public boolean isStuck() {

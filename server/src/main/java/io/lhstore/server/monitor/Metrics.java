@@ -99,6 +99,9 @@ public final class Metrics {
         figures.put("erasure_late", node.getCondition().getErasureLate() ? 1 : 0);
         figures.put("rows_holes", node.getCondition().getHoles());
         figures.put("rows_lost", node.getCondition().getLostKeysCount() > 0 ? 1 : 0);
+        figures.put("scrub_percent", node.getScrub().getPercent());
+        figures.put("scrub_finished_seconds", node.getScrub().getFinishedMillis() / 1000);
+        figures.put("scrub_overdue", node.getScrub().getOverdue() ? 1 : 0);
         figures.put("impaired", node.getCondition().getImpairment() == Impairment.UNIMPAIRED ? 0 : 1);
         figures.put("settling", node.getCondition().getSettling() ? 1 : 0);
         figures.put("queue_seconds", Unit.millisToSeconds(node.getQueueMillis()));

@@ -1,14 +1,17 @@
 package io.lhstore.storage.erase;
 
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.ScrubProgress;
 import io.lhstore.storage.gc.Compactor;
 import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.State;
+import io.lhstore.storage.rocks.Table;
 import io.lhstore.storage.rows.LongBurials;
 import io.lhstore.storage.rows.Pruning;
 import io.lhstore.storage.rows.RowWriter;
 import io.lhstore.storage.rows.Staging;
 import io.lhstore.storage.rows.VersionReader;
+import io.lhstore.storage.scrub.Scrub;
 import io.lhstore.storage.values.ValueFile;
 import io.lhstore.storage.values.ValueLog;
 import java.io.IOException;
@@ -20,19 +23,21 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /**
- * Goes round the positions in steps, once in three quarters of the time that erasure may take. A step prunes and
- * compacts the tables of its range, blanks the dead values in its files, and renews the checkpoint's table and RocksDB's
- * manifest. The last quarter is for the step itself. See journal/erasure.md.
+ * Goes round the positions in steps, once in three quarters of the time that erasure may take. A step {@linkplain
+ * Scrub scrubs} its range, prunes and compacts the tables, blanks the dead values, and renews the checkpoint's table and
+ * RocksDB's manifest. The last quarter is for the step itself. See journal/erasure.md.
  */
 public final class Eraser {
     /** Old checkpoints go only in a step, so even the smallest node takes several in a round. */
     private static final int LEAST_STEPS = 4;
 
+    private static final long YIELDING_BYTES_PER_CALL = 2 << 20;
     private static final long BYTES_PER_CALL = 8 << 20;
     private static final long LATE_BYTES_PER_CALL = 64 << 20;
     private static final int FILES_AT_ONCE = 4;
@@ -47,9 +52,12 @@ public final class Eraser {
     private final LongBurials burials;
     private final Compactor compactor;
     private final LongPredicate isExported;
+    private final Consumer<Table> checkTable;
     private final Sectors sectors;
     private volatile @Nullable Step step;
     private volatile long ageMillis;
+    private volatile boolean yields;
+    private volatile ScrubProgress progress;
 
     /** While the floor keeps up with the last stamp of the step before, compactions find all that is dead. */
     private long stampAtLastStep;
@@ -69,7 +77,8 @@ public final class Eraser {
             RowWriter writer,
             LongBurials burials,
             Compactor compactor,
-            LongPredicate isExported)
+            LongPredicate isExported,
+            Consumer<Table> checkTable)
             throws RocksDBException {
         this.database = database;
         this.values = values;
@@ -78,7 +87,10 @@ public final class Eraser {
         this.burials = burials;
         this.compactor = compactor;
         this.isExported = isExported;
+        this.checkTable = checkTable;
         sectors = new Sectors(State.ERASED.read(database));
+        progress = sectors.progress();
+        oldestMillis = sectors.oldestMillis() == 0 ? Long.MAX_VALUE : sectors.oldestMillis();
         stampAtLastStep = writer.stamp();
     }
 
@@ -90,8 +102,23 @@ public final class Eraser {
     /** It goes by the caller's clock, since calls may have stopped. A node that was down gets a step's time to catch up. */
     public boolean isLate(long now, long withinMillis) {
         long deadline = Math.max(withinMillis, LEAST_DEADLINE_MILLIS);
-        return (now - oldestMillis > deadline && now - firstCallMillis > deadline / 4)
-                || now - unprunedSinceMillis > deadline / 4;
+        return isOverdue(now, withinMillis) || now - unprunedSinceMillis > deadline / 4;
+    }
+
+    private boolean isOverdue(long now, long withinMillis) {
+        long deadline = Math.max(withinMillis, LEAST_DEADLINE_MILLIS);
+        return now - oldestMillis > deadline && now - firstCallMillis > deadline / 4;
+    }
+
+    public ScrubProgress scrub(long now, long withinMillis) {
+        return progress.toBuilder()
+                .setAgeMillis(Math.max(0, now - oldestMillis))
+                .setOverdue(isOverdue(now, withinMillis))
+                .build();
+    }
+
+    public void yieldToTransactions(boolean areRunning) {
+        yields = areRunning;
     }
 
     public boolean isAtWork() {
@@ -113,11 +140,12 @@ public final class Eraser {
                 step = new Step(span, now, floor);
             }
         }
-        if (hasRoom && step != null && step.advance(floor, age > withinMillis - withinMillis / 8)) {
+        if (hasRoom && step != null && step.advance(floor, budget(age, withinMillis))) {
             sectors.erased(step.span, step.beganMillis, step.floor);
             long left = step.pruning == null ? 0 : step.pruning.leftToFloor();
             Arrays.fill(leftToFloor, step.span.from(), step.span.to(), left);
             step = null;
+            progress = sectors.progress();
             writer.save(State.ERASED, sectors.save());
             writer.flush();
         }
@@ -125,6 +153,14 @@ public final class Eraser {
         unprunedSinceMillis = isAnyLeft ? Math.min(unprunedSinceMillis, now) : Long.MAX_VALUE;
         oldestMillis = sectors.oldestMillis();
         ageMillis = now - oldestMillis;
+    }
+
+    /** On schedule, a step begins when its range is three quarters of the time old. */
+    private long budget(long age, long withinMillis) {
+        if (age > withinMillis - withinMillis / 8) {
+            return LATE_BYTES_PER_CALL;
+        }
+        return yields && age <= withinMillis - withinMillis / 5 ? YIELDING_BYTES_PER_CALL : BYTES_PER_CALL;
     }
 
     /** Each step first merges level 0 into the next, so it takes about as much again from the other levels. */
@@ -142,14 +178,15 @@ public final class Eraser {
         private final boolean isStale;
 
         /** Those of one range follow each other. A file that is wider than the span goes with its first position. */
-        private final Deque<Scrub.Part> parts = new ArrayDeque<>();
+        private final Deque<Blanking.Part> parts = new ArrayDeque<>();
 
+        private final Scrub scrub;
         final @Nullable Pruning pruning;
 
         /** RocksDB's sequence number after the pruning. An export from before it keeps dead values in the tables. */
         private long prunedAt;
 
-        private @Nullable Scrub scrub;
+        private @Nullable Blanking blanking;
         private @Nullable CompletableFuture<Boolean> compacted;
 
         Step(Sectors.Span span, long beganMillis, long floor) throws RocksDBException {
@@ -157,14 +194,19 @@ public final class Eraser {
             this.beganMillis = beganMillis;
             this.floor = floor;
             isStale = !sectors.isErasedThrough(span, writer.stamp());
-            values.files().stream()
-                    .filter(file -> isStale && span.range().contains(file.range.first()))
+            List<ValueFile> files = values.files().stream()
+                    .filter(file -> span.range().contains(file.range.first()))
                     .sorted(Comparator.comparingLong((ValueFile file) -> file.range.first())
                             .thenComparingLong(file -> file.range.last()))
-                    .forEach(file -> parts.add(new Scrub.Part(file, file.length)));
+                    .toList();
+            if (isStale) {
+                files.forEach(file -> parts.add(new Blanking.Part(file, file.length)));
+            }
             // The manifest is renewed by a compaction of the state, which so has a table for certain.
             writer.save(State.ERASED, sectors.save());
             writer.flush();
+            // Blanking reads the value files anyway. A compaction would meet damage too, but then stops all writes.
+            scrub = new Scrub(database, span.range(), checkTable, values, isStale ? List.of() : files);
             pruning =
                     floor <= stampAtLastStep ? new Pruning(database, reader, writer, burials, rangeWithFiles()) : null;
             stampAtLastStep = writer.stamp();
@@ -178,8 +220,11 @@ public final class Eraser {
         }
 
         /** Returns whether it is done. */
-        boolean advance(long currentFloor, boolean isLate) throws RocksDBException {
-            long budget = isLate ? LATE_BYTES_PER_CALL : BYTES_PER_CALL;
+        boolean advance(long currentFloor, long budget) throws RocksDBException {
+            if (!scrub.isDone()) {
+                scrub.advance(budget);
+                return false;
+            }
             if (pruning != null && !pruning.isDone()) {
                 pruning.advance(budget);
                 if (!pruning.isDone()) {
@@ -193,10 +238,10 @@ public final class Eraser {
                 return false;
             }
             try {
-                while (budget > 0 && (scrub != null || !parts.isEmpty())) {
-                    scrub = scrub == null ? nextScrub() : scrub;
-                    budget = scrub.advance(budget, currentFloor);
-                    scrub = scrub.isDone() ? null : scrub;
+                while (budget > 0 && (blanking != null || !parts.isEmpty())) {
+                    blanking = blanking == null ? nextBlanking() : blanking;
+                    budget = blanking.advance(budget, currentFloor);
+                    blanking = blanking.isDone() ? null : blanking;
                 }
             } catch (IOException e) {
                 throw values.failure(e);
@@ -204,11 +249,11 @@ public final class Eraser {
             if (compacted == null || (compacted.isDone() && !Staging.join(compacted))) {
                 compacted = compactor.erase(isStale ? span.range() : null);
             }
-            return scrub == null && parts.isEmpty() && compacted.isDone() && Staging.join(compacted);
+            return blanking == null && parts.isEmpty() && compacted.isDone() && Staging.join(compacted);
         }
 
-        private Scrub nextScrub() {
-            List<Scrub.Part> some = new ArrayList<>();
+        private Blanking nextBlanking() {
+            List<Blanking.Part> some = new ArrayList<>();
             Range range = parts.getFirst().file().range;
             for (long left = FILES_AT_ONCE * values.fileBytes();
                     left > 0
@@ -217,7 +262,7 @@ public final class Eraser {
                     left -= some.getLast().end()) {
                 some.add(parts.removeFirst());
             }
-            return new Scrub(database, values, reader, writer, isExported, some);
+            return new Blanking(database, values, reader, writer, isExported, some);
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.lhstore.storage.erase;
 
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.ScrubProgress;
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
 
@@ -56,6 +57,14 @@ final class Sectors {
 
     long newestMillis() {
         return IntStream.range(0, COUNT).mapToLong(i -> millis[i]).max().orElseThrow();
+    }
+
+    /** A round ends with the last sector, whose floor is 0 until its first step. */
+    ScrubProgress progress() {
+        return ScrubProgress.newBuilder()
+                .setPercent(100 * oldest() / COUNT)
+                .setFinishedMillis(floors[COUNT - 1] == 0 ? 0 : millis[COUNT - 1])
+                .build();
     }
 
     /** The one that has waited longest, with those after it, up to the next multiple of {@code size}. */

@@ -69,10 +69,14 @@ final class TableKeys implements AutoCloseable {
         return ByteString.copyFrom(key, 0, key.length - (hasVersions ? VERSION_SUFFIX_BYTES : 0));
     }
 
+    void verify() throws RocksDBException {
+        reader.verifyChecksum();
+    }
+
     /** Whether all blocks pass their checks. It does not look at the parts of the filter. */
     boolean isSound() {
         try {
-            reader.verifyChecksum();
+            verify();
             return true;
         } catch (RocksDBException e) {
             return false;

@@ -82,6 +82,15 @@ public final class TableSalvage {
         }
     }
 
+    /** Reads a table of the open RocksDB from the disk, and salvages it if it is damaged. */
+    public void check(Database database, Table table) {
+        try (TableKeys keys = new TableKeys(table)) {
+            keys.verify();
+        } catch (RocksDBException e) {
+            salvage(database, table.path(), e.getMessage());
+        }
+    }
+
     /** * For a table of the open RocksDB, which may have been salvaged or compacted since it was found damaged.
      *
      * @param report RocksDB's message, if there is one

@@ -21,7 +21,7 @@ import org.rocksdb.RocksDBException;
  * Writes zeros over the values that no read can reach, in some files of one range. Nothing moves, so this needs no
  * space, and does not wait for the safe point again. A {@link Survey} spares the newest values a lookup.
  */
-final class Scrub {
+final class Blanking {
     /** A file, and its length at a moment whose writes are all durable by now. */
     record Part(ValueFile file, int end) {}
 
@@ -34,7 +34,7 @@ final class Scrub {
     private @Nullable Records records;
 
     /** @param isExported whether an open export may read values at a position, even ones that are gone for all others */
-    Scrub(
+    Blanking(
             Database database,
             ValueLog values,
             VersionReader reader,
