@@ -65,6 +65,7 @@ the [manual](../README.md#manual) describes the product.
 ## Storage
 
 - [Where the log ends](log-end.md)
+- [Damage to what only one node has](damaged-logs.md)
 - [The layout of versions: stamps, a stage, and a value log](storage-layout.md)
 - [Halving what storage costs a commit](storage-cost.md)
 - [Storage for a real server's share](storage-at-size.md)
@@ -74,6 +75,7 @@ the [manual](../README.md#manual) describes the product.
 - [Storage's regulators, each by itself](storage-regulators.md)
 - [Damaged rows are holes, and are mended key by key](mending.md)
 - [Deleted means gone](erasure.md)
+- [The scrub](scrub.md)
 - [Clean-up after a commit from the future](far-commits.md)
 - [The shared log: recycled segments, direct writes, and no names to sync](shared-log.md)
 - [Large values on a small node](large-values.md)

@@ -13,7 +13,7 @@ which `recover` saves. So whatever erases the value in the first run loses it in
 
 **What changed.** Health failed in both cases already, but not for this reason. A node now reports that erasure is late once `damaged/` is older than `erase-millis`, which also covers a folder that it can't delete.
 
-**Test.** `DeletedMeansGoneTest` failed without that. `LeaderlessHealthTest` shows that the last replica of a resting bucket reports that it has no leader. `DiskIssuesTest` and
-`known-issues/disks/damaged-outlives-erasure.sh` stay as expected failures.
+**Test.** `DeletedMeansGoneTest` failed without that. `LeaderlessHealthTest` shows that the last replica of a resting bucket reports that it has no leader. `DiskIssuesTest` stays as an expected failure.
+The script for `damaged/` went: it demanded that a node delete what may be a last copy, which is now promised not to happen. `DeletedMeansGoneTest` asserts that it stays, and that health fails.
 
 **Cost.** None.
