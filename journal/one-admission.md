@@ -23,6 +23,9 @@ A `Claim` is a call with its `Priority` and its bytes, worked out once. A `Refus
 
 Only the chosen options were built. The others lost on paper.
 
+The clients keep the last refusal's reason, and put it in the error that ends the call. A coordinator passes it on. A transaction that was turned back for memory
+used to be told of a "conflict with another transaction", and now hears the cause.
+
 `AnswerFlow` stays in `runtime`, and the limit on connections in `server`: they guard what the network holds, on its side. They name their reasons in the same way.
 
 **That nothing changed** was shown by the simulator. With the same 300 seeds before and after, all 160 or so totals of its table (frames, commits,

@@ -33,8 +33,14 @@ class RecoveredError(TooOldError):
     """The generation for which a request was made has ended."""
 
 
+def _because(error: Error, reason: str | None) -> Error:
+    error.reason = reason or None
+    return error
+
+
 def failure(response: Message) -> Error:
-    return _ERRORS.get(response.code, RefusedError)(response.detail or response.Code.Name(response.code))
+    error = _ERRORS.get(response.code, RefusedError)(response.detail or response.Code.Name(response.code))
+    return _because(error, response.reason)
 
 
 async def back_off(failures: int) -> None:
@@ -108,7 +114,7 @@ class Cluster:
             raise UnavailableError("timed out before the next request could be sent")
         patience = _PATIENCE_SECONDS + (request.ByteSize() / (1 << 20) if doubt else 0)
         failures = 0
-        trouble = ""
+        trouble = reason = ""
         mismatched = set()
         while True:
             if generation is not None and generation != self.generation:
@@ -126,6 +132,7 @@ class Cluster:
                 doubt.raised = True
             if response is not None:
                 trouble = f"{connection.address}: {response.detail or response.Code.Name(response.code)}"
+                reason = response.reason
             elif connection.closed or not trouble:
                 trouble = f"{connection.address}: {connection.trouble}"
             if connection.mismatched:
@@ -145,7 +152,7 @@ class Cluster:
                 failures += 1
                 await back_off(failures)
             if self._closed or (now := self.now()) >= deadline:
-                raise UnavailableError(f"timed out: {trouble}")
+                raise _because(UnavailableError(f"timed out: {trouble}"), reason)
 
     async def commit(self, request: Message, generation: int, primary: Key, deadline: float) -> Message:
         """Gives an answer that is true of every copy that was sent. Any error but UnknownOutcomeError means no commit."""
@@ -166,10 +173,11 @@ class Cluster:
             with contextlib.suppress(Error, MemoryError):
                 response = await self.outcome(request.timestamp, primary, generation, deadline)
                 if response.code in (OK, ROLLED_BACK):
-                    response.detail = str(cause)
+                    response.detail, response.reason = str(cause), cause.reason or ""
                     return response
         handle = write_handle(generation, request.timestamp, primary)
-        raise UnknownOutcomeError(f"the transaction may have committed: {cause}", handle) from cause
+        unknown = UnknownOutcomeError(f"the transaction may have committed: {cause}", handle)
+        raise _because(unknown, cause.reason) from cause
 
     async def outcome(self, start: int, primary: Key, generation: int | None, deadline: float) -> Message:
         request = Request(

@@ -4,6 +4,9 @@
 class Error(Exception):
     """The base of the store's errors."""
 
+    #: What a node had no room for, if that led to this error: a name such as "disk_space" or "lock_memory".
+    reason: str | None = None
+
 
 class ConflictError(Error):
     """Another transaction wrote one of the keys first."""

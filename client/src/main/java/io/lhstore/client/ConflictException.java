@@ -4,6 +4,11 @@ package io.lhstore.client;
 public final class ConflictException extends StoreException {
     private static final long serialVersionUID = 1;
 
+    /** @param reason see {@link #reason}; empty for none */
+    public ConflictException(String message, String reason) {
+        super(message, null, reason);
+    }
+
     public ConflictException(String message) {
         super(message, null);
     }

@@ -7,6 +7,11 @@ package io.lhstore.client;
 public final class UnavailableException extends StoreException {
     private static final long serialVersionUID = 1;
 
+    /** @param reason see {@link #reason}; empty for none */
+    public UnavailableException(String message, String reason) {
+        super(message, null, reason);
+    }
+
     public UnavailableException(String message) {
         super(message, null);
     }

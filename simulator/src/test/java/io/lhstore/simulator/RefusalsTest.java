@@ -2,12 +2,18 @@ package io.lhstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.client.ConflictException;
+import io.lhstore.client.UnavailableException;
+import io.lhstore.client.engine.Engine;
+import io.lhstore.client.engine.calls.Options;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A refusal names what was short, and is counted under that name. */
 class RefusalsTest extends Script {
@@ -32,6 +38,33 @@ class RefusalsTest extends Script {
         setFull(true);
         assertRefused(prewrite("k/", timestamp(), "k/", "v"), Code.DISK_FULL, "disk_space");
         setFull(false);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DIRECT", "COORDINATED"})
+    void theReasonReachesTheClientsError(Options.Path path) {
+        start(3, 1);
+        setFull(true);
+        assertThat(failureOfAPut(path, "v"))
+                .isInstanceOfSatisfying(
+                        UnavailableException.class, e -> assertThat(e.reason()).contains("disk_space"));
+        setFull(false);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DIRECT", "COORDINATED"})
+    void aTransactionThatIsTurnedBackForMemoryIsToldSo(Options.Path path) {
+        startWithLocksFull();
+        seconds(4);
+        assertThat(failureOfAPut(path, LARGE))
+                .hasMessageContaining("no memory")
+                .isInstanceOfSatisfying(
+                        ConflictException.class, e -> assertThat(e.reason()).contains("lock_memory"));
+    }
+
+    private Throwable failureOfAPut(Options.Path path, String value) {
+        return await(
+                write(client(impatient(2000).with(path)), value, "k/").handle((_, failure) -> Engine.cause(failure)));
     }
 
     /** Leaves the memory for locks over its limit, with two transactions in it. */

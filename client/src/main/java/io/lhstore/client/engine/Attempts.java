@@ -1,6 +1,7 @@
 package io.lhstore.client.engine;
 
 import io.lhstore.client.ConflictException;
+import io.lhstore.client.StoreException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -79,8 +80,10 @@ final class Attempts {
         return rested.thenCompose(ready -> turns.acquire(deadline)).handle((start, refusal) -> {
             if (refusal != null) {
                 end();
-                throw new CompletionException(new ConflictException(failure.getMessage() + "; waiting to try again: "
-                        + Engine.cause(refusal).getMessage()));
+                throw new CompletionException(new ConflictException(
+                        failure.getMessage() + "; waiting to try again: "
+                                + Engine.cause(refusal).getMessage(),
+                        failure instanceof StoreException known ? known.reason().orElse("") : ""));
             }
             run();
             turns.keepUntil(runningSince + Math.min(HUNG_FACTOR * ranMillis, engine.options.timeoutMillis()));

@@ -192,7 +192,7 @@ public final class Commit {
                 refused = answer.getCoordinated().hasRefused()
                         ? answer.getCoordinated().getRefused()
                         : -1;
-                fail(new ConflictException(answer.getDetail()));
+                fail(new ConflictException(answer.getDetail(), answer.getReason()));
             } else {
                 return run();
             }
@@ -254,7 +254,9 @@ public final class Commit {
             }
             case CONFLICT, ROLLED_BACK -> {
                 refused = index;
-                yield conflictOn(key(index));
+                yield response.getReason().isEmpty()
+                        ? conflictOn(key(index))
+                        : new ConflictException(response.getDetail(), response.getReason());
             }
             default -> Engine.failure(response);
         };

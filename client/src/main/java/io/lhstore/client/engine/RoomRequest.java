@@ -60,14 +60,14 @@ final class RoomRequest {
             if (answer.getCode() != Response.Code.CONFLICT) {
                 granted.run();
             } else if (engine.timers.now() + 2 * FULL_MILLIS >= deadline) {
-                failed.accept(unavailable("timed out: " + answer.getDetail()));
+                failed.accept(unavailable("timed out: " + answer.getDetail(), answer.getReason()));
             } else {
                 engine.timers.after(FULL_MILLIS, () -> await(engine, deadline, granted, failed));
             }
         };
         Consumer<StoreException> refused = failure -> {
             if (failure instanceof UnavailableException) {
-                failed.accept(unavailable(failure.getMessage()));
+                failed.accept(unavailable(failure.getMessage(), failure.reason().orElse("")));
             } else {
                 // It is only advice, and the prewrites get an answer of their own.
                 granted.run();
@@ -76,8 +76,8 @@ final class RoomRequest {
         engine.calls.start(Calls.askingRoom(key, start, bytes), deadline, answered, refused);
     }
 
-    private static UnavailableException unavailable(@Nullable String why) {
-        return new UnavailableException(why + ", as a large commit waited for room");
+    private static UnavailableException unavailable(@Nullable String why, String reason) {
+        return new UnavailableException(why + ", as a large commit waited for room", reason);
     }
 
     /** Only for a transaction that will never commit. */

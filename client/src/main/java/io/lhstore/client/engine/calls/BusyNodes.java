@@ -2,6 +2,7 @@ package io.lhstore.client.engine.calls;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.UnavailableException;
+import io.lhstore.protocol.request.Refusal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -134,7 +135,8 @@ public final class BusyNodes {
             waiter.passed.complete(null);
         } else if (timers.now() >= waiter.givesUpAt) {
             waiter.passed.completeExceptionally(new UnavailableException(
-                    "overloaded: " + busiest.address + " asks new transactions to wait " + delay + " ms"));
+                    "overloaded: " + busiest.address + " asks new transactions to wait " + delay + " ms",
+                    Refusal.Reason.START_DELAY.label()));
         } else if (left < CHECK_MILLIS || waiter.givesUpAt - timers.now() < CHECK_MILLIS) {
             timers.after(Math.min(left, waiter.givesUpAt - timers.now()), () -> review(waiter));
         } else {

@@ -53,6 +53,8 @@ public final class Call {
     public boolean doubtsLeader;
     /** What a node last gave as its reason. */
     String detail = "";
+    /** With that, the name of what it had no room for, or empty. */
+    String shortage = "";
     /** The last failure to reach a node. */
     String trouble = "";
 
@@ -107,6 +109,10 @@ public final class Call {
             (request.hasChanges() ? request.getChangesBuilder() : request.getScanBuilder())
                     .setLimit(Math.max(SMALLEST_PAGE, limit / 4));
         }
+    }
+
+    String shortage() {
+        return askingRoom != null ? askingRoom.shortage() : shortage;
     }
 
     /** Why there has been no answer. A node's own explanation says more than a broken connection does. */

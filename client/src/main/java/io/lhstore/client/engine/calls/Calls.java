@@ -285,6 +285,7 @@ public final class Calls {
                             || response.getCode() == Response.Code.DISK_FULL;
                     call.rotation += fromLeader || (busy && call.isKeyed()) ? 0 : 1;
                     call.detail = reason(peer, response);
+                    call.shortage = response.getReason();
                     boolean held = timers.now() - call.sentAt >= HELD_MILLIS && !busy;
                     if (held) {
                         call.askForLess();
@@ -399,7 +400,7 @@ public final class Calls {
     }
 
     public static UnavailableException timedOut(Call call) {
-        return new UnavailableException("timed out: " + call.explanation());
+        return new UnavailableException("timed out: " + call.explanation(), call.shortage());
     }
 
     public static UnavailableException closedError() {

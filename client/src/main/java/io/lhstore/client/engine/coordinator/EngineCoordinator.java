@@ -148,7 +148,7 @@ public final class EngineCoordinator implements Coordinator {
                                 deadline)
                         // With no locks to give up, it waits for a node that is full of them.
                         .thenApply(granted -> granted.getCode() == Code.CONFLICT
-                                ? refusal(Code.OVERLOADED, granted.getDetail())
+                                ? refusal(Code.OVERLOADED, granted.getDetail()).setReason(granted.getReason())
                                 : Response.newBuilder());
             case RELEASE -> {
                 Turns.held(engine, order.getTicket(), keys(order.getRelease().getTurnsList()))
@@ -313,7 +313,8 @@ public final class EngineCoordinator implements Coordinator {
             throw new IllegalStateException(failure);
         }
         if (cause instanceof CommitUnknownException) {
-            return refusal(Code.UNDECIDED, String.valueOf(cause.getCause()));
+            return refusal(Code.UNDECIDED, String.valueOf(cause.getCause()))
+                    .setReason(cause.reason().orElse(""));
         }
         Code code = otherwise;
         if (cause instanceof ConflictException) {
@@ -323,7 +324,8 @@ public final class EngineCoordinator implements Coordinator {
         } else if (cause instanceof RefusedException) {
             code = Code.INVALID;
         }
-        return refusal(code, String.valueOf(cause.getMessage()));
+        return refusal(code, String.valueOf(cause.getMessage()))
+                .setReason(cause.reason().orElse(""));
     }
 
     private static Response.Builder refusal(Code code, String detail) {
