@@ -50,7 +50,10 @@ My first plan gave a key up after one round of questions, and let snapshots carr
 and the third, which was only cut off, returns to a snapshot that clears the last copy.
 
 So no snapshot is sent while its bucket has a hole that could still be mended. Then every majority has a voter besides the damaged one that is current and sound.
-A key is lost only when each other voter says that it is damaged there too, has been removed, or waits for a snapshot itself. The price is that a bucket may wait for a node that is down.
+A key is lost only when each other voter says that it is damaged there too, has no rows there, or has been removed. The price is that a bucket may wait for a node that is down.
+
+At first a voter that waited for a snapshot counted as no help too. `lhstore chaos` showed what that costs: two nodes' holes overlapped while the third was paused, and its snapshot replaced the last sound copy.
+The seeds can't find that, since they rot each key on one disk only. Now that replica keeps its rows, and stays behind until an operator acts or the key is written again.
 
 ## Getting RocksDB past a bad block
 
@@ -95,7 +98,7 @@ Writes were 3 to 8% dearer in each pair. These runs are too short and too noisy 
 
 - A hole is wider than what was lost. A block of a table in level 0 spans many keys of other tables, and two replicas' holes that overlap can't mend each other there.
 - A stretch with no sound copy stays until the cluster is restored elsewhere. Sweeps and the shelf of its bucket do not get past it, and sweeps do not get past a single lost key either.
-- A replica that is so far behind that it needs a snapshot is no donor, though it may have the lost version. Nor is one that a recovery passes over.
+- A replica that is so far behind that it needs a snapshot is no donor, though it may have the lost version: nothing shows that it has all that was lost. If the bucket needs it for a majority, the bucket waits. Nor is one that a recovery passes over.
 - A mend carries up to 10.7 MiB of one key's history. Older versions stay a hole until the safe point has passed them.
 - A node of the last release does not answer, so during an upgrade a mend waits for a second new replica.
 - A read that fails with an error of the device, and a flipped bit in a table's format version, still stop the node with its data kept.

@@ -9,7 +9,6 @@ import io.lhstore.client.UnavailableException;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Span;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.KeyGap;
@@ -147,25 +146,30 @@ class MendFaultsTest extends Script {
         assertThat(get("a/")).isEqualTo("kept");
     }
 
-    @KnownIssue("the last sound copy stays")
+    @Test
     void aSnapshotDoesNotReplaceTheLastSoundCopy() {
-        retentionMillis = 5000;
         settings = settings.with(Setting.TAIL_BYTES, 1024).with(Setting.TAIL_DISK_BYTES, 1);
+        retentionMillis = 5000;
         controlNodes = 3;
         startWith(3, "a/");
         Host leader = leader(0);
-        Host behind = followers(0).getFirst();
-        Host other = followers(0).getLast();
+        Host other = followers(0).getFirst();
+        Host behind = followers(0).getLast();
         behind.crash();
         writeAWhile();
         rot(leader, "a/");
         rot(other, "a/");
         behind.start();
         seconds(30);
-        boolean stays = isSound(behind);
+        assertThat(behind.disk().rows().holes().list()).isEmpty();
+        assertThat(behind.disk().rows().read(Recorded.encode("a/"), Long.MAX_VALUE))
+                .isNotNull();
+        assertThat(get("b/")).endsWith("39");
 
+        restartEmpty(behind);
+        seconds(10);
+        assertIsLost();
         put("a/", "again");
-        assertThat(stays).as("the last sound copy stays").isTrue();
     }
 
     private void writeAWhile() {

@@ -26,8 +26,8 @@ public interface Mending {
         return false;
     }
 
-    /** Whether a snapshot of this bucket must wait for a mend. The node that needs it is too far behind to help with that. */
-    default boolean putsOffSnapshot(int bucket, Span span, int node) {
+    /** Whether a snapshot of these keys must wait for a mend. */
+    default boolean putsOffSnapshot(Span span) {
         return false;
     }
 }

@@ -60,8 +60,17 @@ final class Donor {
         } else if (context.now() < asked.until) {
             return false;
         }
-        send(node, request, MendAnswer.newBuilder().setVerdict(MendAnswer.Verdict.UNABLE));
+        // Rows that are behind may still be the last sound copy. Only a node that has none is not waited for.
+        boolean hasNone =
+                replicas.all().stream().noneMatch(any -> hasRowsIn(any, new Span(request.getFrom(), request.getTo())));
+        MendAnswer.Verdict verdict = hasNone ? MendAnswer.Verdict.DAMAGED : MendAnswer.Verdict.UNABLE;
+        send(node, request, MendAnswer.newBuilder().setVerdict(verdict).setTo(request.getTo()));
         return true;
+    }
+
+    private static boolean hasRowsIn(Replica replica, Span span) {
+        Range range = replica.range();
+        return range != null && replica.machine() != null && Span.of(range).overlaps(span);
     }
 
     private void read(int node, MendRequest request, long applied, Span span, Rows.Export export) {

@@ -35,8 +35,8 @@ final class Fetch implements SharedRows.Watcher {
 
     record Mended(long bytes) implements Outcome {}
 
-    /** The other voters have said that they are damaged there too, except for these. */
-    record Failed(int bucket, Span span, List<Integer> unheard) implements Outcome {}
+    /** The other voters have said that they have no sound copy either, except for these. */
+    record Failed(Span span, List<Integer> unheard) implements Outcome {}
 
     /** The bucket has been split, cleared or replaced. */
     record Overtaken() implements Outcome {}
@@ -119,7 +119,7 @@ final class Fetch implements SharedRows.Watcher {
             if (replica.raft().applied() >= answer.getApplied()) {
                 return mendWith(answer);
             } else if (context.now() > deadline) {
-                return new Failed(replica.group(), span, List.of(context.self()));
+                return new Failed(span, List.of(context.self()));
             }
         } else if (answer != null || (id != 0 && context.now() > deadline)) {
             passOver(answer != null && answer.getVerdict() == MendAnswer.Verdict.DAMAGED);
@@ -138,7 +138,7 @@ final class Fetch implements SharedRows.Watcher {
 
     private @Nullable Outcome askNext() {
         if (voters.isEmpty()) {
-            return new Failed(replica.group(), span, unheard);
+            return new Failed(span, unheard);
         }
         id = context.random.nextLong() | 1;
         deadline = context.now() + patienceMillis();

@@ -18,10 +18,8 @@ import io.lhstore.protocol.wire.Condition;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.MendAnswer;
 import io.lhstore.protocol.wire.MendRequest;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,17 +41,12 @@ public final class Mender implements Mending {
     /** What is lost is asked for again after so many election periods. */
     private static final int PERIODS_IF_LOST = 8;
 
-    private record Follower(int bucket, int node) {}
-
     private final Context context;
     private final Replicas replicas;
     private final Reserve reserve;
     private final Donor donor;
     private final long periodMillis;
     private final SequencedSet<ByteString> hastened = new LinkedHashSet<>();
-
-    /** When each last asked for a snapshot that had to wait. */
-    private final Map<Follower, Long> outOfReach = new HashMap<>();
 
     private Holes holes = Holes.NONE;
 
@@ -118,12 +111,8 @@ public final class Mender implements Mending {
     }
 
     @Override
-    public boolean putsOffSnapshot(int bucket, Span span, int node) {
-        List<Hole> within = context.rows.holes().within(span);
-        if (!within.isEmpty()) {
-            outOfReach.put(new Follower(bucket, node), context.now());
-        }
-        return !within.stream().allMatch(hole -> isLost(hole.span()));
+    public boolean putsOffSnapshot(Span span) {
+        return !context.rows.holes().within(span).stream().allMatch(hole -> isLost(hole.span()));
     }
 
     private void proceed() {
@@ -152,9 +141,6 @@ public final class Mender implements Mending {
             holes = current;
             resting = stillDamaged(resting);
             lost = stillDamaged(lost);
-        }
-        if (!outOfReach.isEmpty()) {
-            outOfReach.values().removeIf(askedAt -> context.now() - askedAt > periodMillis);
         }
     }
 
@@ -235,8 +221,8 @@ public final class Mender implements Mending {
                 nextAt = context.now() + 1000 * bytes / context.settings.get(Setting.SNAPSHOT_BYTES_PER_SECOND);
                 awaitWrite();
             }
-            case Fetch.Failed(int bucket, Span span, List<Integer> unheard) -> {
-                boolean isLost = unheard.stream().allMatch(node -> cannotHelp(bucket, node));
+            case Fetch.Failed(Span span, List<Integer> unheard) -> {
+                boolean isLost = unheard.stream().allMatch(this::isRemoved);
                 if (isLost && lost.at(span.from()) == null) {
                     LOG.error("no replica has a sound copy of {}", KeyText.of(span));
                 }
@@ -247,11 +233,10 @@ public final class Mender implements Mending {
         }
     }
 
-    /** A voter that is only down or slow may have the last sound copy, so it is waited for. */
-    private boolean cannotHelp(int bucket, int node) {
+    /** A voter that is only down, slow or behind may have the last sound copy, so it is waited for. */
+    private boolean isRemoved(int node) {
         Member member = context.layout.member(node);
-        return outOfReach.containsKey(new Follower(bucket, node))
-                || (member != null && member.getState() == Member.State.REMOVED);
+        return member != null && member.getState() == Member.State.REMOVED;
     }
 
     private void rest(Span span, long millis) {

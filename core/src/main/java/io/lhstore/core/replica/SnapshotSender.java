@@ -64,7 +64,7 @@ final class SnapshotSender {
                 && machine != null
                 && !restingUntil.containsKey(destination)
                 && transfers.stream().noneMatch(transfer -> transfer.destination.equals(destination))
-                && !awaitsMend(replica, node)
+                && !awaitsMend(replica)
                 && takeTurn(destination)) {
             leader.snapshotOffered(node);
             Transfer transfer = new Transfer(replica, leader, destination, new UnsentState(machine));
@@ -74,9 +74,9 @@ final class SnapshotSender {
     }
 
     /** A copy with a hole could replace, or let a move remove, the last sound one. */
-    private boolean awaitsMend(Replica replica, int node) {
+    private boolean awaitsMend(Replica replica) {
         Range range = replica.range();
-        return range != null && context.rows.mending().putsOffSnapshot(replica.group(), Span.of(range), node);
+        return range != null && context.rows.mending().putsOffSnapshot(Span.of(range));
     }
 
     /** * Groups ask in the same order at every heartbeat. Without a queue, a few whose offers are refused until their parent
