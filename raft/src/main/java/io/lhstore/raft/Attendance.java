@@ -126,7 +126,8 @@ final class Attendance {
     }
 
     boolean isSilent(Progress follower) {
-        return host.now() - lastSignOf(follower) > 2 * raft.tuning().electionMillis();
+        long overdue = host.now() - lastSignOf(follower) - 2 * raft.tuning().electionMillis();
+        return overdue > 0 && overdue > host.allowanceMillis(follower.node);
     }
 
     long lastSignOf(Progress follower) {

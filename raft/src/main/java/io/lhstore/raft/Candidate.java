@@ -9,6 +9,9 @@ import java.util.Map;
 final class Candidate {
     final boolean preVote;
     final long term;
+    /** Whether its requests have been sent. Those of a vote wait for the disk. */
+    boolean asked;
+
     private final Configuration configuration;
     private final Map<Integer, Long> earlierBoots;
     private final Map<Integer, RaftMessage> votes = new HashMap<>();

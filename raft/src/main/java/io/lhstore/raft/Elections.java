@@ -17,6 +17,12 @@ final class Elections {
 
     private long leaderHeardAt;
     private long campaignAt;
+    /** On long links the campaign waits so many of their allowances more, so that rivals hear of each other in time. */
+    private double turn;
+    /** Whether it also waits for the syncs of a vote that is under way. */
+    private boolean voting;
+
+    private long madeWayIn;
     private boolean heir;
     /** It followed a leader, and has not campaigned since it began to miss it. */
     private boolean bereft;
@@ -35,7 +41,10 @@ final class Elections {
     }
 
     boolean isDue() {
-        return host.now() >= campaignAt + (lastSignOfLeader() - leaderHeardAt);
+        long overdue = host.now() - campaignAt - (lastSignOfLeader() - leaderHeardAt);
+        return overdue >= 0
+                && overdue >= turn * host.linkAllowanceMillis() + (voting ? raft.allowanceMillis() : 0)
+                && (candidate == null || candidate.asked);
     }
 
     private long lastSignOfLeader() {
@@ -43,11 +52,23 @@ final class Elections {
     }
 
     void makeDue() {
-        campaignAt = host.now();
+        campaignAfter(0, true);
     }
 
     void postpone() {
-        campaignAt = host.now() + tuning.electionMillis() + random.nextLong(tuning.electionMillis() / 2 + 1);
+        campaignAfter(tuning.electionMillis() + random.nextLong(tuning.electionMillis() / 2 + 1), false);
+    }
+
+    private void campaignAfter(long millis, boolean first) {
+        campaignAt = host.now() + millis;
+        turn = first ? 0 : 1 + 2 * random.nextDouble();
+        voting = false;
+    }
+
+    /** Somebody has begun a vote, or is about to. In a slow group, that takes longer than this replica would wait. */
+    void makeWay() {
+        campaignAt = Math.max(campaignAt, host.now());
+        voting = true;
     }
 
     void withdraw() {
@@ -60,7 +81,7 @@ final class Elections {
         bereft = true;
         // A transaction waits for the slowest election among its buckets, so the first try is not left to chance.
         long spread = tuning.electionMillis() / 4;
-        campaignAt = host.now() + tuning.electionMillis() + (heir ? 0 : spread + random.nextLong(spread + 1));
+        campaignAfter(tuning.electionMillis() + (heir ? 0 : spread + random.nextLong(spread + 1)), heir);
     }
 
     /** Only a hint: a pre-vote still needs a quorum that has lost the leader too. */
@@ -103,11 +124,12 @@ final class Elections {
                 .setProven(raft.isProven())
                 .build();
         RaftMessage ownVote = raft.weigh(grant(Kind.VOTED, request).build());
-        postpone();
-        host.afterSync(() -> {
+        Runnable ask = () -> {
             if (candidate == campaign) {
+                campaign.asked = true;
                 // A pre-vote disturbs nobody and needs no disk, so it is repeated sooner.
                 retryAfter(preVote ? tuning.heartbeatMillis() : tuning.electionMillis() / 3);
+                voting = !preVote;
                 for (int voter : log.configuration().getVotersList()) {
                     if (voter != raft.self()) {
                         host.send(voter, request);
@@ -115,7 +137,13 @@ final class Elections {
                 }
                 countVote(raft.self(), ownVote, preVote);
             }
-        });
+        };
+        postpone();
+        if (preVote) {
+            ask.run();
+        } else {
+            host.afterSync(ask);
+        }
     }
 
     void countVote(int from, RaftMessage message, boolean preVote) {
@@ -157,8 +185,11 @@ final class Elections {
         if (message.getTerm() <= raft.term()) {
             host.send(from, raft.message(Kind.NEWER_TERM).build());
         } else if (isAsCurrent(message)) {
-            if (!raft.abstains()) {
-                host.send(from, grant(Kind.PRE_VOTED, message).build());
+            host.send(from, grant(Kind.PRE_VOTED, message).build());
+            // Once a term, or one that can never win would hold this replica back for good.
+            if (madeWayIn < message.getTerm()) {
+                madeWayIn = message.getTerm();
+                makeWay();
             }
         } else if (bereft) {
             // Both miss the leader, and this one has the longer log.
@@ -192,8 +223,9 @@ final class Elections {
 
     /** @param deposed whether this request has just ended this replica's lead */
     void answerVote(int from, RaftMessage message, boolean deposed) {
-        if (isAsCurrent(message) && !raft.abstains() && raft.voteFor(from)) {
+        if (isAsCurrent(message) && raft.voteFor(from)) {
             postpone();
+            makeWay();
             raft.sendAfterSync(from, grant(Kind.VOTED, message));
         } else if (deposed) {
             // A successor that was told too late has fallen behind again, and is likely to lose.
@@ -202,7 +234,7 @@ final class Elections {
     }
 
     private void retryAfter(long wait) {
-        campaignAt = host.now() + wait + random.nextLong(2 * wait + 1);
+        campaignAfter(wait + random.nextLong(2 * wait + 1), false);
     }
 
     private RaftMessage.Builder grant(Kind kind, RaftMessage request) {

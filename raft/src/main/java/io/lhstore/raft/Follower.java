@@ -26,9 +26,6 @@ final class Follower {
     }
 
     void confirm(int leader, RaftMessage message) {
-        if (raft.abstains()) {
-            return;
-        }
         host.send(
                 leader,
                 answer(Kind.CONFIRMED)
@@ -80,11 +77,8 @@ final class Follower {
         answerAfterSync(leader, appended(index));
     }
 
-    /** One that abstains acknowledges only what is committed without it, which is enough to be refilled. */
     private RaftMessage.Builder appended(long index) {
-        return answer(Kind.APPENDED)
-                .setIndex(raft.abstains() ? Math.min(index, raft.commit()) : index)
-                .setBoot(raft.unprovenBoot());
+        return answer(Kind.APPENDED).setIndex(index).setBoot(raft.unprovenBoot());
     }
 
     /** An answer is not queued behind its like: heartbeats go on while a disk hangs, which may be for hours. */

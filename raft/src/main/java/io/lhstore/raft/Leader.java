@@ -20,6 +20,7 @@ public final class Leader {
     private final RaftLog log;
     private final RaftHost host;
     private final long firstIndex;
+    private final long electedAt;
     private final Attendance members;
     private final Replication replication;
     private final Rounds rounds;
@@ -40,6 +41,7 @@ public final class Leader {
         this.log = log;
         this.host = host;
         logged = log.last();
+        electedAt = host.now();
         members = new Attendance(raft, log, host);
         replication = new Replication(this, raft, log, host, members);
         rounds = new Rounds(raft, host, members);
@@ -182,8 +184,8 @@ public final class Leader {
     /** Makes that voter campaign once it has the whole log, if that is within so long. The caller proposes nothing meanwhile. */
     public void handOver(int node, long patienceMillis) {
         successor = members.progress(node);
-        handOverDeadline = host.now() + patienceMillis;
-        campaignMillis = patienceMillis;
+        campaignMillis = patienceMillis + raft.allowanceMillis();
+        handOverDeadline = host.now() + campaignMillis;
         hurry();
         replication.sendToAll();
         finishHandOver();
@@ -260,7 +262,7 @@ public final class Leader {
             return false;
         }
         // The replies that say who is proven take a moment to come.
-        boolean justElected = !members.isSilent(members.self);
+        boolean justElected = host.now() - electedAt <= 2 * raft.tuning().electionMillis() + raft.allowanceMillis();
         return host.fitToLead() && (justElected || members.areQuorum(this::standingIfHeard));
     }
 

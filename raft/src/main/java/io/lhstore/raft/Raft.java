@@ -372,6 +372,7 @@ public final class Raft {
         becomeFollower();
         term = newerTerm;
         vote = votedFor;
+        elections.makeWay();
         host.logVote(term, vote);
     }
 
@@ -383,6 +384,19 @@ public final class Raft {
         vote = candidate;
         host.logVote(term, vote);
         return true;
+    }
+
+    /** How much longer than in a fast group a vote or a commit may take. Any running voter may be needed for it. */
+    public long allowanceMillis() {
+        long longest = host.allowanceMillis(self);
+        Configuration configuration = configuration();
+        for (int i = 0; i < configuration.getVotersCount(); i++) {
+            int voter = configuration.getVoters(i);
+            if (host.isBeating(voter)) {
+                longest = Math.max(longest, host.allowanceMillis(voter));
+            }
+        }
+        return longest;
     }
 
     /** When that node was last known alive: its beats stand in for its word in this group, but only for a rest. */
@@ -434,16 +448,8 @@ public final class Raft {
         return voters > 0 && host.areTooFew(voters);
     }
 
-    /** Whether it must say nothing that could count, since the receiver might ignore its condition. */
-    boolean abstains() {
-        return isEmptied() && host.hasOldPeers();
-    }
-
     /** Drops the sender's condition on the configuration, if this replica meets it, or has enough voters to do without. */
     RaftMessage weigh(RaftMessage message) {
-        if (message.getEmptied() && host.hasOldPeers()) {
-            return message.toBuilder().setOldestConfiguration(Long.MAX_VALUE).build();
-        }
         long oldest = message.getOldestConfiguration();
         return oldest != 0 && (hasConfigurationFrom(oldest) || !(message.getEmptied() || hasTooFewVoters()))
                 ? message.toBuilder().clearOldestConfiguration().build()

@@ -27,11 +27,6 @@ public interface RaftHost {
         return 0;
     }
 
-    /** Whether a peer may be of a release that neither sets nor heeds a condition on the configuration. */
-    default boolean hasOldPeers() {
-        return false;
-    }
-
     /** Whether so few voters are meant to become more, and one disk may be their only witness of that. */
     default boolean areTooFew(int voters) {
         return false;
@@ -51,6 +46,16 @@ public interface RaftHost {
 
     /** Whether its beats are coming. When that changes, the groups that it is in must be ticked again. */
     boolean isBeating(int node);
+
+    /** How much longer than a fast one that node, which may be this one, takes to log something and answer. */
+    default long allowanceMillis(int node) {
+        return 0;
+    }
+
+    /** How much longer than a short one a round trip between any two nodes takes. */
+    default long linkAllowanceMillis() {
+        return 0;
+    }
 
     /** Picks one of these followers, or 0 of none, to succeed this node, so that its groups would be shared out evenly. */
     int chooseHeir(List<Integer> followers);

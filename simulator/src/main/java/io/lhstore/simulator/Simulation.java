@@ -3,6 +3,8 @@ package io.lhstore.simulator;
 import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Impairment;
@@ -14,6 +16,7 @@ import io.lhstore.simulator.cluster.Cluster;
 import io.lhstore.simulator.cluster.Fault;
 import io.lhstore.simulator.cluster.Health;
 import io.lhstore.simulator.cluster.Scenario;
+import io.lhstore.simulator.cluster.Slowness;
 import io.lhstore.simulator.load.LossCheck;
 import io.lhstore.simulator.load.Mirror;
 import io.lhstore.simulator.load.Observing;
@@ -32,6 +35,8 @@ import io.lhstore.simulator.world.World;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +52,7 @@ public final class Simulation {
     private static final double MIRROR_SHARE = 0.5;
     private static final double SWEEP_SHARE = 0.3;
     private static final double REFILL_SHARE = 0.6;
+    private static final double SLOW_SHARE = 0.06;
 
     /** Two runs of a seed have the same digest. */
     public record Result(long seed, @Nullable Throwable failure, long digest, Map<String, Long> counts) {}
@@ -135,11 +141,18 @@ public final class Simulation {
         if (dice.chance(MIRROR_SHARE)) {
             workload.mirror(restores ? Mirror.Upheaval.RESTORE : Mirror.Upheaval.NONE);
         }
+        Optional<Runnable> speedUp = slowDown();
         nemesis.start();
         Operator operator = new Operator(cluster, scenario);
         operator.start();
         world.run(scenario.duration());
         nemesis.heal();
+        if (speedUp.isPresent()) {
+            if (!nemesis.mayHaveCostAMajority()) {
+                awaitSlowProgress();
+            }
+            speedUp.get().run();
+        }
         if (nemesis.mayHaveCostAMajority()) {
             // The load goes on, for a group that came back without its history would only show it to a client.
             world.run(10 * SECOND);
@@ -185,6 +198,30 @@ public final class Simulation {
                     world.counts().getOrDefault("node forwards_refused_third", 0L) == 0,
                     () -> "P4: a third forward was refused in a run without faults");
         }
+    }
+
+    /** Returns what ends it. The faults begin once the nodes have had the time to get used to it, or at once. */
+    private Optional<Runnable> slowDown() {
+        // With tiny batches, catching up takes hundreds of syncs in a row.
+        boolean tiny = scenario.settings().get(Setting.BATCH_BYTES) < Settings.DEFAULTS.get(Setting.BATCH_BYTES);
+        if (tiny || scenario.faults().isEmpty() || !dice.chance(SLOW_SHARE)) {
+            return Optional.empty();
+        }
+        Slowness slowness = Slowness.draw(dice, scenario.nodes().size());
+        world.trace("run", () -> "** " + slowness);
+        world.count("runs on slow disks or links", 1);
+        Runnable speedUp = slowness.afflict(cluster);
+        world.run(dice.oneOf(0, 30) * SECOND);
+        return Optional.of(speedUp);
+    }
+
+    /** A leader serves only once it has committed, so this takes an election and a commit of every group. */
+    private void awaitSlowProgress() {
+        Set<Integer> waiting = new TreeSet<>(new Health(cluster).leaderless());
+        world.await(5 * Cluster.PATIENCE, () -> {
+            waiting.retainAll(new Health(cluster).leaderless());
+            return waiting.isEmpty() ? null : "groups " + waiting + " have had no leader";
+        });
     }
 
     private void playDisaster(Workload workload, Nemesis nemesis) {

@@ -18,6 +18,7 @@ final class Ownership {
     private final String address;
     private final Context context;
     private Owner owner = Owner.getDefaultInstance();
+    private int unsynced;
 
     /** The id under which the folder last stood for election, or 0, and those that it has voted for since. */
     private int candidate;
@@ -59,6 +60,17 @@ final class Ownership {
         if (!owner.equals(changed.build())) {
             owner = changed.build();
             context.log.append(LogRecord.newBuilder().setOwner(owner).build());
+            unsynced++;
+            context.log.afterSync(() -> unsynced--);
+        }
+    }
+
+    /** Waits for nothing else in the log: on a slow disk, pledges that came in bursts would never all be fresh at once. */
+    void onceDurable(Runnable action) {
+        if (unsynced == 0) {
+            action.run();
+        } else {
+            context.log.afterSync(action);
         }
     }
 

@@ -135,7 +135,7 @@ final class Pledging {
     }
 
     private void answer(String founder, Pledge.Builder answer) {
-        context.log.afterSync(
+        ownership.onceDurable(
                 () -> sender.accept(founder, PeerMessage.newBuilder().setPledge(answer.setFrom(address))));
     }
 }

@@ -120,6 +120,7 @@ final class Probes {
         Vitals.Builder vitals = Vitals.newBuilder()
                 .setProbesAnswered(answered)
                 .setStalledMillis(stalledMillis)
+                .setAllowanceMillis((int) (context.pace.diskAllowance() + context.pace.linkAllowance()))
                 .setSettling(replicas.isSettling())
                 .setWarming(context.now() < WARM_UP_MILLIS);
         long busyBefore = busyMicros;

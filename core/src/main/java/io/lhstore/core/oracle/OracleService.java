@@ -37,6 +37,10 @@ public final class OracleService implements Service {
     private final Queue<Call> waiting = new ArrayDeque<>();
     private long next;
     private long proposedCeiling;
+
+    /** How much further ahead than usual a ceiling must be, not to be overtaken while it is committed. */
+    private long margin;
+
     private long tickedAt;
     private long stepsLeft;
 
@@ -51,6 +55,7 @@ public final class OracleService implements Service {
         context = tenure.context();
         lead = Timestamps.ofMillis(context.settings.get(Setting.CEILING_MILLIS));
         stepsLeft = lead;
+        margin = marginFor(tenure.allowanceMillis());
         skips = new Skips(oracle.skips());
         if (oracle.ceiling() > lead) {
             // The last leader may have used none of what it had reserved.
@@ -142,19 +147,28 @@ public final class OracleService implements Service {
             answer(waiting.remove(), next);
             next += count;
         }
-        if (next + lead / 2 > proposedCeiling) {
-            proposedCeiling = next + lead;
-            Ceiling ceiling = Ceiling.newBuilder()
+        if (next + margin + lead / 2 > proposedCeiling) {
+            proposedCeiling = next + margin + lead;
+            Ceiling.Builder ceiling = Ceiling.newBuilder()
                     .setTimestamp(proposedCeiling)
                     .addAllSkips(skips.above(context.layout.safePoint(), next, lead))
-                    .addAllOffers(retention.offers(next))
-                    .build();
+                    .addAllOffers(retention.offers(next));
+            if (margin > 0) {
+                // A successor takes only the usual lead for unused.
+                ceiling.addSkipsBuilder().setFrom(next).setTo(next + margin);
+            }
             long version = context.layout.version();
-            tenure.propose(ceiling.toByteString(), () -> {
+            long proposedAt = context.now();
+            tenure.propose(ceiling.build().toByteString(), () -> {
+                margin = Math.max(marginFor(context.now() - proposedAt), margin * 3 / 4);
                 confirmedVersion = version;
                 issue();
             });
         }
+    }
+
+    private long marginFor(long commitMillis) {
+        return Math.max(0, Timestamps.ofMillis(2 * commitMillis) - lead / 2);
     }
 
     private void answer(Call call, long first) {

@@ -1,6 +1,7 @@
 package io.lhstore.core.replica;
 
 import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.raft.Tuning;
@@ -13,7 +14,7 @@ import java.util.function.IntConsumer;
 
 /**
  * One heartbeat for each pair of nodes that share a group. It stands in for those of all their groups that have nothing
- * to say, and so decides only when elections are tried.
+ * to say, and so decides only when elections are tried. It also times the link, and tells the pace of the disk.
  */
 final class Beats {
     private static final long NEVER = Long.MIN_VALUE / 2;
@@ -32,6 +33,7 @@ final class Beats {
         long boot;
         long restartedAt = NEVER;
         long wallMillis;
+        long sentAt;
         boolean beating;
         boolean givenUp;
     }
@@ -83,8 +85,14 @@ final class Beats {
         partner.givenUp = false;
         partner.boot = boot;
         partner.wallMillis = heard.getIndex();
+        partner.sentAt = heard.getSentAt();
         partner.heardAt = context.now();
         partner.beating = true;
+        context.pace.told(node, heard.getSyncMillis());
+        // One from the future is of an earlier process's clock.
+        if (heard.getEcho() > 0 && heard.getEcho() <= context.now()) {
+            context.pace.timed(node, context.now() - heard.getEcho());
+        }
     }
 
     long heardAt(int node) {
@@ -110,7 +118,14 @@ final class Beats {
     /** Call every heartbeat period. A node whose log hangs sends none: it can neither lead nor follow. */
     void tick() {
         boolean sends = !context.log.isStalled();
-        RaftMessage timed = beat.toBuilder().setIndex(context.clock.wall()).build();
+        context.pace.review();
+        if (context.pace.answerAllowance() > 0) {
+            context.count(Counter.SLOW_PACE_BEATS);
+        }
+        RaftMessage.Builder timed = beat.toBuilder()
+                .setIndex(context.clock.wall())
+                .setSentAt(context.now())
+                .setSyncMillis((int) context.pace.syncMillis());
         LongArrayList clocks = LongArrayList.of(context.clock.wall());
         List<Integer> silent = new ArrayList<>();
         List<Integer> abrupt = new ArrayList<>();
@@ -118,7 +133,9 @@ final class Beats {
         for (Int2ObjectMap.Entry<Partner> entry : partners.int2ObjectEntrySet()) {
             Partner partner = entry.getValue();
             if (sends && context.now() - partner.sharedAt < 2 * tuning.restMillis()) {
-                context.outbox.send(entry.getIntKey(), timed);
+                long echo =
+                        partner.beating && partner.sentAt > 0 ? partner.sentAt + context.now() - partner.heardAt : 0;
+                context.outbox.send(entry.getIntKey(), timed.setEcho(echo).build());
             }
             if (partner.beating && context.now() - partner.heardAt > tuning.electionMillis() / 2) {
                 partner.beating = false;

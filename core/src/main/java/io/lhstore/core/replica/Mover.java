@@ -32,7 +32,7 @@ final class Mover {
     private final Context context;
     private final Replicas replicas;
     /** By group. */
-    private final Int2LongMap nextHandOver = new Int2LongOpenHashMap();
+    private final Int2LongMap handedOverAt = new Int2LongOpenHashMap();
     /** By successor. */
     private final Int2LongMap nextBusyHandOver = new Int2LongOpenHashMap();
 
@@ -165,7 +165,9 @@ final class Mover {
 
     /** A hand-over that failed is not tried again at once. */
     private boolean isRested(Replica replica) {
-        return context.now() >= nextHandOver.get(replica.group());
+        return !handedOverAt.containsKey(replica.group())
+                || context.now() - handedOverAt.get(replica.group())
+                        >= 3 * (electionMillis() + replica.raft().allowanceMillis());
     }
 
     private void step(Replica replica, Leader leader, Placement placement) {
@@ -282,7 +284,7 @@ final class Mover {
         boolean ailing = !context.fitness.isFit(context.self()) && !context.peers.isGone(context.self());
         long patienceMillis = ailing ? 3 * electionMillis() : electionMillis() / 2;
         if (handOversInTick++ < HAND_OVERS_PER_TICK) {
-            nextHandOver.put(replica.group(), context.now() + 3 * electionMillis());
+            handedOverAt.put(replica.group(), context.now());
             nextBusyHandOver.put(successor, context.now() + context.settings.get(Setting.HEARTBEAT_MILLIS));
             context.count(Counter.LEADER_TRANSFERS);
             replica.note(Kind.HAND_OVERS, () -> "handing over to node " + successor);

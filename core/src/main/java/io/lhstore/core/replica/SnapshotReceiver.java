@@ -80,7 +80,7 @@ final class SnapshotReceiver {
 
     /** Gives up installs whose sender fell silent, or that a restart cut short. */
     void tick() {
-        long silence = 6 * context.settings.get(Setting.ELECTION_MILLIS);
+        long silence = 6 * context.settings.get(Setting.ELECTION_MILLIS) + context.pace.answerAllowance();
         installs.values().removeIf(install -> context.now() - install.heardAt > silence);
         for (Replica replica : List.copyOf(replicas.active())) {
             if (replica.isInstalling() && !installs.containsKey(replica.group())) {

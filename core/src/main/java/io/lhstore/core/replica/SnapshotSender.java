@@ -204,7 +204,9 @@ final class SnapshotSender {
 
         void tick() {
             boolean overdue = unacknowledged != null && context.now() - sentAt > resendMillis;
-            if (replica.raft().leading() != leader || (overdue && attempts == ATTEMPTS)) {
+            if (replica.raft().leading() != leader
+                    || (overdue
+                            && attempts >= ATTEMPTS + context.pace.answerAllowance(destination.node) / resendMillis)) {
                 note("gave up");
                 end();
             } else if (unacknowledged != null && overdue) {

@@ -54,6 +54,11 @@ public final class Tenure {
         return replica.raft().configuration().getVotersList();
     }
 
+    /** How much longer than in a fast group a commit may take. */
+    public long allowanceMillis() {
+        return replica.raft().allowanceMillis();
+    }
+
     /** Whether the group can commit without the replicas whose disks are full. */
     public boolean hasRoom() {
         return leader.hasRoom();

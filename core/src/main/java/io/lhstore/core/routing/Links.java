@@ -17,12 +17,15 @@ final class Links {
     private static final class Broken {
         long wantedAt;
         long nextPingAt;
-        long ping;
     }
+
+    private record Ping(int node, long sentAt) {}
 
     private final PeerContext context;
     private final long promptMillis;
     private final Map<Integer, Broken> broken = new LinkedHashMap<>();
+
+    private final Map<Long, Ping> pings = new LinkedHashMap<>();
 
     /** Counts down, so that no forward has such an id. */
     private long lastPing;
@@ -37,7 +40,14 @@ final class Links {
     }
 
     void answered(long id) {
-        broken.values().removeIf(link -> link.ping == id);
+        Ping ping = pings.remove(id);
+        if (ping != null) {
+            long millis = context.now() - ping.sentAt;
+            context.pace.timed(ping.node, millis);
+            if (millis <= promptMillis + context.pace.leastLinkAllowance()) {
+                broken.remove(ping.node);
+            }
+        }
     }
 
     boolean isBroken(int node) {
@@ -45,16 +55,19 @@ final class Links {
         if (link != null) {
             link.wantedAt = context.now();
         }
-        return link != null;
+        // Requests on a link that is far slower than another are waited for, but a way round is likely to be quicker.
+        return link != null
+                || context.pace.linkAllowance(node) > 2 * (promptMillis + context.pace.leastLinkAllowance());
     }
 
     void tick() {
         broken.values().removeIf(link -> context.now() - link.wantedAt > MEMORY_MILLIS);
+        pings.values().removeIf(ping -> context.now() - ping.sentAt > MEMORY_MILLIS);
         broken.forEach((node, link) -> {
             if (context.now() >= link.nextPingAt) {
                 link.nextPingAt = context.now() + promptMillis;
-                link.ping = --lastPing;
-                context.outbox.send(node, Request.newBuilder().setId(link.ping).build());
+                pings.put(--lastPing, new Ping(node, context.now()));
+                context.outbox.send(node, Request.newBuilder().setId(lastPing).build());
             }
         });
     }

@@ -159,7 +159,7 @@ public final class Router {
         for (RoutedCall call : calls) {
             if (call.forwardedTo != 0) {
                 checkForward(call);
-            } else if (context.now() - call.arrivedAt > waitMillis) {
+            } else if (context.now() - call.arrivedAt > holdMillis(call)) {
                 call.reply(Code.RETRY, Waits.explain(call.group, directory.replica(call.group)));
             } else if (call.via != null && call.via.isLeaderless() && mayGoRound(call)) {
                 route(call);
@@ -324,7 +324,8 @@ public final class Router {
         long waited = context.now() - call.forwardedAt;
         boolean promptlyExpected = call.via != null || !Groups.isBucket(call.group) || call.source == Source.SELF;
         boolean late = call.request().hasRenew() || (promptlyExpected && isSilent(call));
-        if (waited > waitMillis + silenceMillis || (late && waited > silenceMillis)) {
+        long overdue = waited - silenceMillis - context.pace.linkAllowance(call.forwardedTo);
+        if (overdue > (late ? 0 : holdMillis(call))) {
             directory.links.unanswered(call.forwardedTo);
             directory.miss(call.group, call.forwardedTo);
             if (isSilent(call)) {
@@ -332,6 +333,15 @@ public final class Router {
             }
             call.reply(Code.RETRY, "node " + call.forwardedTo + " does not answer for " + Groups.name(call.group));
         }
+    }
+
+    /**
+     * A retry joins a bucket's write where it was. But a confirmation round begins anew, and so does an order, which waits
+     * for one change of the table and then for its own. Those must have the time to end.
+     */
+    private long holdMillis(RoutedCall call) {
+        long writes = call.group == Groups.CONTROL ? 2 * context.pace.answerAllowance() : 0;
+        return waitMillis + context.pace.linkAllowance() + writes;
     }
 
     private boolean isSilent(RoutedCall call) {

@@ -1,5 +1,6 @@
 package io.lhstore.core.runtime;
 
+import io.lhstore.core.pace.Pace;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Counters;
 import io.lhstore.core.settings.Setting;
@@ -16,6 +17,7 @@ public sealed class Basics permits PeerContext {
     public final Settings settings;
     public final RandomGenerator random;
     public final Clock clock;
+    public final Pace pace;
     public final Counters counters = new Counters();
     public final Layout layout = new Layout();
 
@@ -26,6 +28,7 @@ public sealed class Basics permits PeerContext {
         this.settings = settings;
         this.random = random;
         clock = new Clock(settings.get(Setting.HEARTBEAT_MILLIS));
+        pace = new Pace(settings, clock::now);
     }
 
     /** This node's id, or 0 until it is in a cluster. */

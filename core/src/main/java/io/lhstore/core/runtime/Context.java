@@ -31,9 +31,9 @@ public final class Context extends PeerContext {
 
         hotRows = new HotRows(clock);
 
-        disk = new DiskWatch(environment, clock, settings);
+        disk = new DiskWatch(environment, clock, pace, settings);
         Environment watched = environment.with(disk);
-        log = new SharedLog(watched, settings, clock, counters);
+        log = new SharedLog(watched, settings, clock, pace, counters);
         spill = new SharedSpill(
                 environment, counters, settings.get(Setting.DISK_RESERVE_BYTES), settings.get(Setting.TAIL_DISK_BYTES));
         rows = new SharedRows(watched, log, layout, settings.get(Setting.BATCH_BYTES), counters);

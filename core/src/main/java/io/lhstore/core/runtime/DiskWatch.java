@@ -4,6 +4,7 @@ import io.lhstore.core.io.Environment;
 import io.lhstore.core.io.Log;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.io.Workers;
+import io.lhstore.core.pace.Pace;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.wire.ScrubProgress;
@@ -43,6 +44,7 @@ public final class DiskWatch implements Workers {
     private final Log log;
     private final Rows rows;
     private final Clock clock;
+    private final Pace pace;
     private final long reserveBytes;
     private final long stallMillis;
     /** What any one piece of work may take, though other threads of its lane go on. */
@@ -61,7 +63,8 @@ public final class DiskWatch implements Workers {
     private long copyMillis;
     private long damagedMillis;
 
-    DiskWatch(Environment environment, Clock clock, Settings settings) {
+    DiskWatch(Environment environment, Clock clock, Pace pace, Settings settings) {
+        this.pace = pace;
         workers = environment.workers();
         log = environment.log();
         rows = environment.rows();
@@ -113,10 +116,11 @@ public final class DiskWatch implements Workers {
         if (rows.holdup() == null) {
             rowsWellAt = clock.now();
         }
-        stuck = clock.now() - rowsWellAt > stallMillis;
+        long allowance = pace.commonDiskAllowance();
+        stuck = Math.max(clock.now() - rowsWellAt, pace.syncMillis()) > stallMillis + allowance;
         for (Queue queue : queues.values()) {
             stuck |= !queue.outstanding.isEmpty()
-                    && (clock.now() - queue.movedAt > queue.stallMillis
+                    && (clock.now() - queue.movedAt > queue.stallMillis + allowance
                             || clock.now() - queue.firstSince > longestMillis);
         }
     }

@@ -35,6 +35,8 @@ public enum Counter {
     TIMESTAMP_REQUESTS,
     /** Ticks in which the node asked clients to hold back new transactions. */
     START_DELAY_TICKS,
+    /** Heartbeats at which the node allowed for a slow disk or link, its own or a partner's. */
+    SLOW_PACE_BEATS,
     ANSWERS_HELD,
     /** Ticks in which wide scans and loads had used up their share of the time, and yielded to transactions. */
     BULK_YIELD_TICKS,

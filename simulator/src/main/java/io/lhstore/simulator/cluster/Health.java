@@ -89,6 +89,16 @@ public final class Health {
         return null;
     }
 
+    /** The groups that nobody serves though all their nodes are up. */
+    public List<Integer> leaderless() {
+        return placements.stream()
+                .filter(placement -> nodes.keySet().containsAll(placement.getReplicasList()))
+                .map(Placement::getGroup)
+                .filter(group -> nodes.values().stream()
+                        .noneMatch(node -> node.getLeadsList().contains(group)))
+                .toList();
+    }
+
     private @Nullable String trouble(Placement placement) {
         Map<Integer, NodeInfo.Replica> replicas = replicas(placement);
         List<Integer> placed = placement.getReplicasList();

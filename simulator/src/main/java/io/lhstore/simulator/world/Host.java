@@ -41,7 +41,7 @@ public final class Host implements Wires.Endpoint {
     private Member self;
     private final Supplier<List<String>> seeds;
     private final Settings settings;
-    private final Hardware hardware;
+    private Hardware hardware;
     private final Port port;
     private final Clock clock;
     private Disk disk = Disk.empty();
@@ -91,6 +91,13 @@ public final class Host implements Wires.Endpoint {
         if (boot != null) {
             boot.loop.runOn(processor);
         }
+    }
+
+    /** From now on, and after a restart too, a batch of the log takes about so long. Returns the repair. */
+    public Runnable slowLog(long micros) {
+        Hardware sound = hardware;
+        hardware = new Hardware(Latency.steady(micros), sound.write(), sound.read(), sound.bulk(), sound.loop());
+        return () -> hardware = sound;
     }
 
     /** For how long the running node's loop has been at work. */
@@ -343,7 +350,7 @@ public final class Host implements Wires.Endpoint {
     /** One life of the node's process. */
     private final class Boot implements Network, Lanes.Owner {
         final Loop loop = new Loop(world, dice, hardware.loop(), this::flush);
-        final Lanes lanes = new Lanes(world, dice, hardware, this);
+        final Lanes lanes = new Lanes(world, dice, () -> hardware, this);
         final Sockets sockets = new Sockets(loop, wires, port);
         final Node node;
 

@@ -25,14 +25,14 @@ final class Lanes implements Workers {
 
     private final World world;
     private final Dice dice;
-    private final Hardware hardware;
+    private final Supplier<Hardware> hardware;
     private final Owner owner;
     private final Deque<Task> log = new ArrayDeque<>();
     private final Deque<Task> writes = new ArrayDeque<>();
     private final List<Task> stuck = new ArrayList<>();
     private List<Lane> hung = List.of();
 
-    Lanes(World world, Dice dice, Hardware hardware, Owner owner) {
+    Lanes(World world, Dice dice, Supplier<Hardware> hardware, Owner owner) {
         this.world = world;
         this.dice = dice;
         this.hardware = hardware;
@@ -106,10 +106,10 @@ final class Lanes implements Workers {
 
     private long halfLatency(Lane lane) {
         Latency latency = switch (lane) {
-            case LOG -> hardware.log();
-            case WRITE -> hardware.write();
-            case READ -> hardware.read();
-            case BULK -> hardware.bulk();
+            case LOG -> hardware.get().log();
+            case WRITE -> hardware.get().write();
+            case READ -> hardware.get().read();
+            case BULK -> hardware.get().bulk();
         };
         return latency.draw(dice) / 2;
     }

@@ -9,6 +9,7 @@ import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
+import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Report;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -56,6 +57,9 @@ public final class SweepPasses implements JobKind {
     /** By the jobs' rounds. */
     private final Map<Long, Watch> watches = new HashMap<>();
 
+    /** By node, as last reported. */
+    private final Map<Integer, Integer> allowances = new HashMap<>();
+
     private static final class Watch {
         SweepTally tally;
         boolean asking;
@@ -93,7 +97,18 @@ public final class SweepPasses implements JobKind {
         this.wallMillis = wallMillis;
     }
 
+    /** It must outlast its own renewal, and a step that begins just before the next. */
+    private long lease() {
+        int slowest = layout.members().stream()
+                .filter(member -> member.getState() == Member.State.UP)
+                .mapToInt(member -> allowances.getOrDefault(member.getId(), 0))
+                .max()
+                .orElse(0);
+        return LEASE + Timestamps.ofMillis(slowest);
+    }
+
     void hear(Report report) {
+        allowances.put(report.getMember().getId(), report.getVitals().getAllowanceMillis());
         report.getGroupsList().forEach(horizons::hear);
         for (SweepReport sweep : report.getSweepsList()) {
             Watch watch = watches.get(sweep.getRound());
@@ -226,7 +241,7 @@ public final class SweepPasses implements JobKind {
                 .setStage(Stage.SWEEPING)
                 .setTimestamp(timestamp)
                 .setWrittenBefore(writtenBefore)
-                .setLease(timestamp + LEASE)
+                .setLease(timestamp + lease())
                 .setTallied(true)
                 .clearPosition()
                 .clearKeysBehind()
@@ -271,7 +286,7 @@ public final class SweepPasses implements JobKind {
             stop(job, failure);
         } else if (fresh != 0) {
             tally.record(job);
-            plan.setLease(Math.max(plan.getLease(), fresh + LEASE));
+            plan.setLease(Math.max(plan.getLease(), fresh + lease()));
             long due = Math.max(plan.getTimestamp(), plan.getLapTimestamp()) + period(job.getSweep());
             long expired = rule && fresh >= due ? expiredBefore(plan.getTask(), fresh) : 0;
             if (expired != 0) {

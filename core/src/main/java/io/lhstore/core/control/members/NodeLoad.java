@@ -8,12 +8,16 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A member as the controller sees it: what it last reported, and its load once every ordered move has finished. */
 public final class NodeLoad {
     public static final Comparator<NodeLoad> FITTEST_FIRST = Comparator.comparing((NodeLoad host) -> !host.live)
             .thenComparing(host -> !host.health().isFit());
+
+    /** One after another: for the order, the copy, each change of members, and the hand-over. */
+    private static final int COMMITS_PER_MOVE = 12;
 
     public final int id;
     public Member member;
@@ -35,6 +39,8 @@ public final class NodeLoad {
     boolean overloaded;
     /** It has been slow for so long that its replicas should be elsewhere. */
     boolean staysSlow;
+    /** How much longer than in a fast cluster its commits may take. */
+    long allowanceMillis;
     /** Its process has only just started. */
     boolean warming;
     /** It would put a hand-over off, which would hold up that bucket's split and all after it. */
@@ -154,6 +160,15 @@ public final class NodeLoad {
 
     public static boolean allStaying(List<NodeLoad> hosts) {
         return hosts.stream().allMatch(host -> host.live && host.keepsBuckets());
+    }
+
+    /** How much longer than in a fast cluster a move among these may take. */
+    public static long moveAllowance(List<NodeLoad> target, List<NodeLoad> holders) {
+        return COMMITS_PER_MOVE
+                * Stream.concat(target.stream(), holders.stream())
+                        .mapToLong(host -> host.allowanceMillis)
+                        .max()
+                        .orElse(0);
     }
 
     public static boolean majorityLive(List<NodeLoad> hosts) {

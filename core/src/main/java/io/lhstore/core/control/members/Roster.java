@@ -95,6 +95,7 @@ public final class Roster {
         host.heardAt = now;
         host.oldestView = report.getOldestView();
         host.settling = report.getVitals().getSettling();
+        host.allowanceMillis = report.getVitals().getAllowanceMillis();
         host.warming = report.getVitals().getWarming();
         host.headroom.hear(report.getVitals(), settings.get(Setting.REPORT_MILLIS));
         host.diskTight = report.getVitals().getDiskTight();

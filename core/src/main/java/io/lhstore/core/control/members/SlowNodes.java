@@ -113,7 +113,8 @@ public final class SlowNodes {
             judge(heard);
         }
         for (Case node : cases.values()) {
-            if (now - node.slowAt > probation(node)) {
+            // A very slow node answers too seldom to keep its score up.
+            if (now - node.slowAt > probation(node) + SLOW_SCORE * node.host.allowanceMillis) {
                 trust(node);
             }
             node.host.overloaded &= now - node.relievedAt <= probationMillis / 4;

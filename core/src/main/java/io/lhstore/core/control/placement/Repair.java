@@ -84,6 +84,7 @@ public final class Repair {
         Placement placement = plan.get(bucket);
         List<NodeLoad> target = plan.hosts(placement);
         long patience = settings.get(Setting.MOVE_PATIENCE_MILLIS)
+                + NodeLoad.moveAllowance(target, roster.get(placement.getReplicasList()))
                 + plan.bytes(bucket) * SNAPSHOT_SLOWDOWN * 1000 / settings.get(Setting.SNAPSHOT_BYTES_PER_SECOND);
         boolean overdue = move.isOverdue(plan.now(), patience);
         Predicate<NodeLoad> sound =

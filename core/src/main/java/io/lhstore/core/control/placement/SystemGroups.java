@@ -101,7 +101,8 @@ public final class SystemGroups {
         boolean moving = placement.getTargetCount() > 0;
         if (!moving) {
             movingSince.remove(group);
-        } else if (plan.now() - movingSince.computeIfAbsent(group, _ -> plan.now()) > patienceMillis) {
+        } else if (plan.now() - movingSince.computeIfAbsent(group, _ -> plan.now())
+                > patienceMillis + NodeLoad.moveAllowance(current, holders)) {
             movingSince.remove(group);
             // The table shows no step of a move. A silent holder may have been voted out since, and can't be voted in.
             List<NodeLoad> left = current.stream().filter(host -> host.live).toList();
