@@ -23,6 +23,7 @@ the [manual](../README.md#manual) describes the product.
 - [Consensus: our own Raft, and a log that is never read](consensus.md)
 - [Restarts: an old disk looks like a good one](restarts.md)
 - [Emptied disks must not outvote a history](lost-majorities.md)
+- [Slow disks and links: waits that grow with them](slow-pace.md)
 - [Urgent entries go to one follower](one-follower.md)
 - [Groups that rest](resting-groups.md)
 - [Stopping, dying and coming back](hand-over.md). Partly superseded by cold-and-silent.md.
