@@ -16,6 +16,8 @@ final class PartCount {
 
     private static final int LEAST_BYTES_PER_PART = 2;
     private static final int PART_BYTES = 128;
+    /** As in protobuf's parser. Some types contain themselves, so the schema sets no bound. */
+    private static final int DEEPEST = 100;
 
     private PartCount() {}
 
@@ -29,11 +31,13 @@ final class PartCount {
     }
 
     private static int count(ByteBuffer message, Descriptor type) throws IOException {
-        return count(CodedInputStream.newInstance(new Pieces().add(message)), type);
+        return count(CodedInputStream.newInstance(new Pieces().add(message)), type, 0);
     }
 
-    /** No message type contains itself, so the schema bounds the depth. */
-    private static int count(CodedInputStream in, Descriptor type) throws IOException {
+    private static int count(CodedInputStream in, Descriptor type, int depth) throws IOException {
+        if (depth > DEEPEST) {
+            throw new IOException("its messages lie more than " + DEEPEST + " deep in each other");
+        }
         int parts = 0;
         for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
             FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
@@ -41,7 +45,7 @@ final class PartCount {
                     && field.getType() == FieldDescriptor.Type.MESSAGE
                     && WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
                 int outer = in.pushLimit(in.readRawVarint32());
-                parts += 1 + count(in, field.getMessageType());
+                parts += 1 + count(in, field.getMessageType(), depth + 1);
                 in.popLimit(outer);
             } else if (WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_START_GROUP) {
                 throw new IOException("it holds a group, which no version sends");

@@ -60,7 +60,7 @@ public final class WireDecoderFuzzer {
         return frames;
     }
 
-    private static byte[] greeted(byte[] rest) {
+    static byte[] greeted(byte[] rest) {
         return ByteBuffer.allocate(Caller.PREAMBLE.length + rest.length)
                 .put(Caller.PREAMBLE)
                 .put(rest)

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UInt32Value;
 import com.google.protobuf.UnknownFieldSet;
+import com.google.protobuf.WireFormat;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.LogEntry;
 import io.lhstore.protocol.wire.RaftMessage;
@@ -72,6 +76,27 @@ class WireDecoderTest {
         assertThat(WireDecoderFuzzer.decode(
                         encode(List.of(Frame.newBuilder().addRaft(nested).build())), 1 << 20))
                 .isEmpty();
+    }
+
+    @Example
+    void aLongFrameOfMessagesDeepInEachOtherIsRefused() {
+        ByteString inner = ByteString.copyFrom(new byte[3 << 20]);
+        for (int i = 0; i < 50_000; i++) {
+            inner = field(Errand.Read.LINKS_FIELD_NUMBER, field(Errand.Read.Link.FILES_FIELD_NUMBER, inner));
+        }
+        ByteString order = field(AdminRequest.ERRAND_FIELD_NUMBER, field(Errand.READ_FIELD_NUMBER, inner));
+        ByteString frame = field(Frame.REQUESTS_FIELD_NUMBER, field(Request.ADMIN_FIELD_NUMBER, order));
+        assertThat(WireDecoderFuzzer.decode(WireDecoderFuzzer.greeted(Caller.framed(frame.toByteArray())), 1 << 20))
+                .isEmpty();
+    }
+
+    /** By hand, since the library needs a call on the stack for each level. */
+    private static ByteString field(int number, ByteString message) {
+        // Without its own tag, each of these is a bare number.
+        ByteString tag = UInt32Value.of(number << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED)
+                .toByteString();
+        ByteString length = UInt32Value.of(message.size()).toByteString();
+        return tag.substring(1).concat(length.substring(1)).concat(message);
     }
 
     @Example
