@@ -58,9 +58,16 @@ public final class KeyFilter {
         return complete && !full && !hasBits(key);
     }
 
-    /** Brings the key's word into the processor's cache. The result means nothing. */
-    public long touch(FlatKey key) {
-        return full ? 0 : words.getPlain(wordOf(key));
+    /** A {@link LookAhead.Table}. */
+    public long touch(FlatKey[] keys, int count) {
+        if (full) {
+            return 0;
+        }
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += words.getPlain(wordOf(keys[i]));
+        }
+        return sum;
     }
 
     public void buildSome() throws RocksDBException {

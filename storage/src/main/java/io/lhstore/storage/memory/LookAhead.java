@@ -7,20 +7,26 @@ import io.lhstore.storage.record.FlatKey;
 import io.lhstore.storage.record.Stored;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.ToLongFunction;
 
 /**
  * Brings what the next few writes need into the processor's cache. Loads that do not depend on each other wait for
  * memory together, where the writes would wait one by one, so each short loop here takes one step for all of them.
  */
 public final class LookAhead {
+    /**
+     * Loads what writes of the first keys will look at. The result means nothing. The loop is the table's own, since a
+     * call for each key would leave the processor room for only one or two loads at a time.
+     */
+    public interface Table {
+        long touch(FlatKey[] keys, int count);
+    }
+
     public static final int CHANGES = 32;
 
     private static final int CACHE_LINE = 64;
     private static final int TOUCHED_VALUE_BYTES = 2048;
 
-    /** Each loads what a write of the key will look at in one table. */
-    private final List<ToLongFunction<FlatKey>> tables;
+    private final List<Table> tables;
 
     private final Version[] versions = new Version[CHANGES];
     private final FlatKey[] keys = new FlatKey[CHANGES];
@@ -29,7 +35,7 @@ public final class LookAhead {
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
     private long touched;
 
-    public LookAhead(List<ToLongFunction<FlatKey>> tables) {
+    public LookAhead(List<Table> tables) {
         this.tables = tables;
     }
 
@@ -52,10 +58,8 @@ public final class LookAhead {
         for (int i = 0; i < count; i++) {
             keys[i] = new FlatKey(versions[i].key());
         }
-        for (ToLongFunction<FlatKey> table : tables) {
-            for (int i = 0; i < count; i++) {
-                sum += table.applyAsLong(keys[i]);
-            }
+        for (Table table : tables) {
+            sum += table.touch(keys, count);
         }
         // The values may be large.
         Arrays.fill(versions, null);

@@ -66,6 +66,9 @@ public final class NewestCache implements AutoCloseable {
     /** By a key's hash, a count of writes, from which a reader learns that what it looked up may be out of date. */
     private final AtomicIntegerArray tickets = new AtomicIntegerArray(TICKETS);
 
+    /** The offsets that {@link #touchEntries} has found. */
+    private final long[] ahead = new long[LookAhead.CHANGES];
+
     private long head = UNIT;
 
     /** Entries below this offset are gone. */
@@ -164,7 +167,7 @@ public final class NewestCache implements AutoCloseable {
         tickets.setRelease(ticketOf(key), ticket(key) + 1);
         long at = slotOf(key);
         long slot = slotAt(at);
-        boolean earned = hasTag(slot, key) && (slot & EARNED) != 0 && offsetOf(slot) >= tail;
+        boolean earned = isEarned(slot, key);
         if (earned && overwrite(offsetOf(slot), key, value)) {
             return;
         }
@@ -204,20 +207,35 @@ public final class NewestCache implements AutoCloseable {
         }
     }
 
-    /** Brings the key's slots into the processor's cache. The result means nothing. */
-    public long touch(FlatKey key) {
-        return slots.get(JAVA_LONG, setOf(key));
+    /** A {@link LookAhead.Table}, for the keys' slots. */
+    public long touch(FlatKey[] keys, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += slots.get(JAVA_BYTE, setOf(keys[i]));
+        }
+        return sum;
     }
 
-    /** The same for its entry, once the slots are there. */
-    public long touchEntry(FlatKey key) {
-        long slot = slotAt(slotOf(key));
-        if (!hasTag(slot, key) || offsetOf(slot) < tail) {
-            return 0;
+    /** The same for the entries that will be written over, once the slots are there. For the writer alone. */
+    public long touchEntries(FlatKey[] keys, int count) {
+        int found = 0;
+        for (int i = 0; i < count; i++) {
+            long slot = slotAt(slotOf(keys[i]));
+            if (isEarned(slot, keys[i])) {
+                ahead[found++] = offsetOf(slot);
+            }
         }
-        MemorySegment chunk = chunkAt(offsetOf(slot));
-        long at = offsetOf(slot) & (chunkBytes - 1);
-        return chunk.get(JAVA_BYTE, at) ^ chunk.get(JAVA_BYTE, Math.min(at + SET_BYTES, chunkBytes - 1));
+        long sum = 0;
+        for (int i = 0; i < found; i++) {
+            MemorySegment chunk = chunkAt(ahead[i]);
+            long at = ahead[i] & (chunkBytes - 1);
+            sum += chunk.get(JAVA_BYTE, at) + chunk.get(JAVA_BYTE, Math.min(at + SET_BYTES, chunkBytes - 1));
+        }
+        return sum;
+    }
+
+    private boolean isEarned(long slot, FlatKey key) {
+        return hasTag(slot, key) && (slot & EARNED) != 0 && offsetOf(slot) >= tail;
     }
 
     private void put(long slot, FlatKey key, ByteBuffer value, long earned) {

@@ -33,8 +33,13 @@ public final class SizeSample {
     private static final class Entries extends Long2IntOpenHashMap {
         private static final long serialVersionUID = 1;
 
-        long touch(long id) {
-            return key[(int) HashCommon.mix(id) & mask];
+        long touch(FlatKey[] keys, int count) {
+            long sum = 0;
+            for (int i = 0; i < count; i++) {
+                int place = (int) HashCommon.mix(idOf(keys[i])) & mask;
+                sum += key[place] + value[place];
+            }
+            return sum;
         }
     }
 
@@ -89,9 +94,9 @@ public final class SizeSample {
         }
     }
 
-    /** For the thread that records. Brings the key's place into the processor's cache; the result means nothing. */
-    public long touch(FlatKey key) {
-        return entries.touch(idOf(key));
+    /** A {@link LookAhead.Table}, for the thread that records. */
+    public long touch(FlatKey[] keys, int count) {
+        return entries.touch(keys, count);
     }
 
     private static long idOf(FlatKey key) {

@@ -103,16 +103,24 @@ public final class Stage {
         return count + 2 > order.length || end + 2 * MAX_RECORD_BYTES > records.capacity();
     }
 
-    /** Brings the slots that {@link #add} will need into the processor's cache. The result means nothing. */
-    public long touch(FlatKey key) {
-        return byKey[(int) key.hash & (byKey.length - 1)] + byPosition[slotOf(key.position)];
+    /** A {@link LookAhead.Table}, for the slots that {@link #add} will need. */
+    public long touch(FlatKey[] keys, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += byKey[(int) keys[i].hash & (byKey.length - 1)] + byPosition[slotOf(keys[i].position)];
+        }
+        return sum;
     }
 
-    /** The same for the key's last record, once its slot is there. */
-    public long touchLast(FlatKey key) {
-        long entry = byKey[(int) key.hash & (byKey.length - 1)];
-        int record = ((entry ^ key.hash) & HIGH_HALF) == 0 ? (int) entry : 0;
-        return records.get(record) ^ records.get(record + CACHE_LINE);
+    /** The same for the keys' last records, once their slots are there. */
+    public long touchLast(FlatKey[] keys, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            long entry = byKey[(int) keys[i].hash & (byKey.length - 1)];
+            int record = ((entry ^ keys[i].hash) & HIGH_HALF) == 0 ? (int) entry : 0;
+            sum += records.get(record) + records.get(record + CACHE_LINE);
+        }
+        return sum;
     }
 
     public void add(FlatKey key, long stamp, ByteBuffer value) {

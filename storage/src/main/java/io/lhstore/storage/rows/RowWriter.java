@@ -108,12 +108,12 @@ public final class RowWriter {
         this.clears = clears;
         this.sample = sample;
         ahead = new LookAhead(List.of(
-                key -> commitBounds[boundOf(key)],
-                key -> staging.active().touch(key),
+                this::touchBounds,
+                (keys, count) -> staging.active().touch(keys, count),
                 reader::touch,
                 sample::touch,
-                key -> staging.active().touchLast(key),
-                reader::touchEntry));
+                (keys, count) -> staging.active().touchLast(keys, count),
+                reader::touchEntries));
         ByteBuffer progress = State.PROGRESS.read(database);
         sequence = progress.hasRemaining() ? progress.getLong() : 0;
         stamp = progress.hasRemaining() ? progress.getLong() : 0;
@@ -237,6 +237,14 @@ public final class RowWriter {
     private boolean isStored(Version version) throws RocksDBException {
         Stored newest = reader.peek(version.key());
         return newest != null && newest.commit() >= version.commit();
+    }
+
+    private long touchBounds(FlatKey[] keys, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += commitBounds[boundOf(keys[i])];
+        }
+        return sum;
     }
 
     private int boundOf(FlatKey key) {

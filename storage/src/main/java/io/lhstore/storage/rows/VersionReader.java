@@ -94,13 +94,13 @@ public final class VersionReader implements AutoCloseable {
     }
 
     /** Brings what {@link #written} will need into the processor's cache. The result means nothing. */
-    public long touch(FlatKey key) {
-        return filter.touch(key) + cache.touch(key);
+    long touch(FlatKey[] keys, int count) {
+        return filter.touch(keys, count) + cache.touch(keys, count);
     }
 
     /** The same for what the loads of {@link #touch} lead to. */
-    long touchEntry(FlatKey key) {
-        return cache.touchEntry(key);
+    long touchEntries(FlatKey[] keys, int count) {
+        return cache.touchEntries(keys, count);
     }
 
     /** To be called for each version that is staged. */
