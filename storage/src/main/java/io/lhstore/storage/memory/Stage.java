@@ -297,15 +297,19 @@ public final class Stage {
         }
     }
 
+    /** By key, and then by age. It reads whole words, which the stamp after each key leaves room for. */
     private int compare(int a, int b) {
-        int at = (int) MemorySegment.mismatch(memory, a + KEY, keyEnd(a), memory, b + KEY, keyEnd(b));
-        if (at < 0) {
-            return Integer.compare(a, b);
+        int lengthA = records.getShort(a + KEY_LENGTH);
+        int lengthB = records.getShort(b + KEY_LENGTH);
+        int shared = Math.min(lengthA, lengthB);
+        for (int at = 0; at < shared; at += Long.BYTES) {
+            long wordA = values.getLong(a + KEY + at);
+            long wordB = values.getLong(b + KEY + at);
+            if (wordA != wordB && at + Long.numberOfLeadingZeros(wordA ^ wordB) / Byte.SIZE < shared) {
+                return Long.compareUnsigned(wordA, wordB);
+            }
         }
-        if (a + KEY + at == keyEnd(a) || b + KEY + at == keyEnd(b)) {
-            return Integer.compare(keyEnd(a) - a, keyEnd(b) - b);
-        }
-        return Byte.compareUnsigned(records.get(a + KEY + at), records.get(b + KEY + at));
+        return lengthA == lengthB ? Integer.compare(a, b) : Integer.compare(lengthA, lengthB);
     }
 
     /** The slow half of emptying it. No other thread may be using it, except through {@link #changedKeys}. */

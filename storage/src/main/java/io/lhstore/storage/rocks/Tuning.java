@@ -167,7 +167,10 @@ public final class Tuning implements AutoCloseable {
         }
     }
 
-    /** Compactions begin once {@link BlockSizes} and {@link JobSizes} have set their options. */
+    /**
+     * Compactions begin once {@link BlockSizes} and {@link JobSizes} have set their options. The empty prefix gives all
+     * insertions one hint, so each searches from the one before. Without it, a key's second version searches from the top.
+     */
     private ColumnFamilyOptions family(long memtable, String own) throws RocksDBException {
         return accepted(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(
                         parse("""
@@ -179,6 +182,7 @@ public final class Tuning implements AutoCloseable {
                         compression=kLZ4Compression
                         memtable_whole_key_filtering=true
                         memtable_prefix_bloom_size_ratio=0.02
+                        memtable_insert_with_hint_prefix_extractor=rocksdb.CappedPrefix.0
                         memtable_max_range_deletions=200
                         level0_slowdown_writes_trigger=%d
                         level0_stop_writes_trigger=%d
