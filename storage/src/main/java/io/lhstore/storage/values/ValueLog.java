@@ -30,20 +30,12 @@ import org.jspecify.annotations.Nullable;
  * files and their lengths is saved with the rows, and anything beyond it is ignored after a crash.
  */
 public final class ValueLog implements AutoCloseable {
-    private static final int BUFFER_BYTES = 32 << 10;
     private static final long DELETED_BYTES_PER_CALL = 16 << 20;
     private static final String BLANKS = "blanks";
 
     /** What is saved with the rows. Format 1 has no ranges: each of its files may hold any key. */
     @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
     public record Saved(byte[] files, byte[] ranges) {}
-
-    /** A file that is being appended to, and the records that follow its length. */
-    private record Head(ValueFile file, ByteBuffer buffer) {
-        int end() {
-            return file.length + buffer.position();
-        }
-    }
 
     private final Path folder;
     private final Disk disk;
@@ -165,7 +157,7 @@ public final class ValueLog implements AutoCloseable {
         int bytes = ValueFile.HEADER_BYTES + key.size() + value.size();
         Head head = headOf(shards.indexOf(Keys.position(key)));
         if (bytes > head.buffer.remaining()) {
-            writeBuffer(head);
+            writeBuffer(head, head.cutFor(bytes));
         }
         long address = head.file.address(head.end());
         if (bytes <= head.buffer.remaining()) {
@@ -173,7 +165,10 @@ public final class ValueLog implements AutoCloseable {
         } else {
             ByteBuffer own = ByteBuffer.allocate(bytes);
             ValueFile.encode(address, key, value, own);
-            write(head.file, own.flip());
+            int from = head.file.length;
+            write(head.file, from, own.flip());
+            head.file.length = from + bytes;
+            syncs.written(head.file, from);
         }
         return address;
     }
@@ -182,7 +177,7 @@ public final class ValueLog implements AutoCloseable {
         Head head = heads[shard];
         if (head == null || head.file.sealed || head.end() >= shards.bytes()) {
             writeBuffer(head);
-            head = new Head(fileWithRoom(shards.ranges().get(shard)), ByteBuffer.allocate(BUFFER_BYTES));
+            head = new Head(fileWithRoom(shards.ranges().get(shard)));
             heads[shard] = head;
         }
         return head;
@@ -368,18 +363,23 @@ public final class ValueLog implements AutoCloseable {
     }
 
     private void writeBuffer(@Nullable Head head) {
-        if (head != null && head.buffer.position() > 0) {
-            write(head.file, head.buffer.slice(0, head.buffer.position()));
-            head.buffer.clear();
+        if (head != null) {
+            writeBuffer(head, head.buffer.position());
+        }
+    }
+
+    private void writeBuffer(Head head, int cut) {
+        if (cut > 0) {
+            int from = head.file.length;
+            write(head.file, head.offset(), head.unwritten(cut));
+            head.wrote(cut);
+            syncs.written(head.file, from);
         }
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer at a time.
-    private void write(ValueFile file, ByteBuffer bytes) {
-        int offset = file.length;
-        file.length = offset + whenThereIsRoom(bytes.limit(), () -> Disk.write(file.channel, offset, bytes.rewind()));
-        bytesWritten += bytes.limit();
-        syncs.written(file, offset);
+    private void write(ValueFile file, int offset, ByteBuffer bytes) {
+        bytesWritten += whenThereIsRoom(bytes.limit(), () -> Disk.write(file.channel, offset, bytes.rewind()));
     }
 
     private <T> T whenThereIsRoom(long bytes, Disk.Write<T> write) {
