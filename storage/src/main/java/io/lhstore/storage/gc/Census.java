@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 
 /**
  * Ranks the ranges that have value files by their garbage, and keeps the value log's shards in step with the data. A
- * count takes as long as sorting the size sample, so it is repeated only after a share of the values has changed.
+ * count takes as long as copying the size sample, so it is repeated only after a share of the values has changed.
  */
 public final class Census {
     private static final int RECOUNT_SHARE = 32;

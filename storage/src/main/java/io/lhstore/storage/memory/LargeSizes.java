@@ -3,46 +3,59 @@ package io.lhstore.storage.memory;
 import io.lhstore.protocol.Range;
 import java.util.Arrays;
 
-/** The live bytes of large values by position, as the {@link SizeSample} had them at one moment. */
+/**
+ * The live bytes of large values by position, as the {@link SizeSample} had them at one moment. The entries are only
+ * dealt into <em>parts</em> by the start of their position: sorting them would cost far more than all the questions.
+ */
 public final class LargeSizes {
-    /** In order: the high half of a position, with its sign flipped. */
-    private final int[] positions;
+    private static final int PART_BITS = 12;
+    private static final int PARTS = 1 << PART_BITS;
 
-    /** For each, the bytes up to and including it. */
-    private final long[] totals;
+    /** Part after part, each the high half of a position over a weight. */
+    private final long[] entries;
 
-    /** Takes over entries of the high half of a position over a weight. */
-    LargeSizes(long[] entries) {
-        Arrays.setAll(entries, i -> entries[i] ^ Long.MIN_VALUE);
-        Arrays.sort(entries);
-        positions = new int[entries.length];
-        totals = entries;
-        long total = 0;
-        for (int i = 0; i < entries.length; i++) {
-            positions[i] = (int) (entries[i] >> Integer.SIZE);
-            total += Integer.toUnsignedLong((int) entries[i]);
-            totals[i] = total;
+    // For each part and for the end, how many entries and bytes come before it.
+    private final int[] entriesBefore = new int[PARTS + 1];
+    private final long[] bytesBefore = new long[PARTS + 1];
+
+    LargeSizes(long[] sampled) {
+        for (long entry : sampled) {
+            entriesBefore[partOf(entry) + 1]++;
+            bytesBefore[partOf(entry) + 1] += weightOf(entry);
+        }
+        for (int part = 0; part < PARTS; part++) {
+            entriesBefore[part + 1] += entriesBefore[part];
+            bytesBefore[part + 1] += bytesBefore[part];
+        }
+        entries = new long[sampled.length];
+        int[] next = Arrays.copyOf(entriesBefore, PARTS);
+        for (long entry : sampled) {
+            entries[next[partOf(entry)]++] = entry;
         }
     }
 
     public long bytesIn(Range range) {
-        return bytesBelow(highHalf(range.last()) + 1) - bytesBelow(highHalf(range.first()));
+        return bytesBelow(partOf(range.last()), highHalf(range.last()) + 1)
+                - bytesBelow(partOf(range.first()), highHalf(range.first()));
+    }
+
+    private long bytesBelow(int part, long highHalf) {
+        long bytes = bytesBefore[part];
+        for (int i = entriesBefore[part]; i < entriesBefore[part + 1]; i++) {
+            bytes += highHalf(entries[i]) < highHalf ? weightOf(entries[i]) : 0;
+        }
+        return bytes;
+    }
+
+    private static int partOf(long position) {
+        return (int) (position >>> (Long.SIZE - PART_BITS));
     }
 
     private static long highHalf(long position) {
-        return (position ^ Long.MIN_VALUE) >> Integer.SIZE;
+        return position >>> Integer.SIZE;
     }
 
-    private long bytesBelow(long position) {
-        int low = 0;
-        for (int high = positions.length; low < high; ) {
-            int middle = (low + high) >>> 1;
-            if (positions[middle] < position) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low == 0 ? 0 : totals[low - 1];
+    private static long weightOf(long entry) {
+        return Integer.toUnsignedLong((int) entry);
     }
 }

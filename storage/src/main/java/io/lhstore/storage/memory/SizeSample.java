@@ -133,7 +133,7 @@ public final class SizeSample {
         return large + (long) (4 * Math.sqrt(large * unit) + 16 * unit);
     }
 
-    /** A copy, so that the writer need not wait while it is sorted. */
+    /** A copy, so that the writer need not wait while it is put in order. */
     public LargeSizes largeSizes() {
         LongArrayList sampled = new LongArrayList();
         synchronized (this) {
