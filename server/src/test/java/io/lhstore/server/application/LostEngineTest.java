@@ -35,11 +35,13 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** What an {@link Error} on a client's network thread does to its calls. */
 @NullMarked
 @SuppressWarnings("NullAway.Init")
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Isolated("The stores of other tests would share the thread that is struck.")
 class LostEngineTest {
     private static final byte[] VALUE = {1};
 
